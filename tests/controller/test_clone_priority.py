@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.state.schema import QueuedClone
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.messages import CpuShortage
-from ackctl.protocol.record import ReplacementCause
-from ackctl.protocol.steps import ScheduleReplacement
+from ackctl.protocol.steps import RecordDefect
 from ackctl.protocol.view import ClusterView
 from tests.support.controller_records import create_resources
 from tests.support.planned_cluster import PlannedCluster, get_kinds
@@ -29,7 +29,7 @@ def set_fleet_budget(resources, clone_count):
 
 def wipe_replicas(cluster, count):
     for instance in list(cluster.record.instances)[1 : 1 + count]:
-        step = ScheduleReplacement(instance, ReplacementCause.WIPED)
+        step = RecordDefect(instance, DefectKind.WIPED)
         cluster.record = step.apply(cluster.record, cluster.now)
 
 

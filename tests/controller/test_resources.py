@@ -11,7 +11,8 @@ from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.commands.hosts import handle_drain
 from ackctl.controller.state.cache import StoreCache
-from ackctl.protocol.record import ReplacementCause, RequestedReplacement
+from ackctl.protocol.defects import Defect, DefectKind
+from ackctl.protocol.record import RequestedReplacement
 from ackctl.protocol.record_updates import configure_instance, update_instance
 from ackctl.protocol.safety.invariant import Member
 from tests.support.controller_records import SPEC, create_placed_record, create_resources, start_clone
@@ -70,7 +71,7 @@ def test_rebuild_can_use_the_slot_of_a_defective_instance():
     resources = create_resources("a1 a2", slots=1)
     record = create_placed_record("pay", "a1 a2")
     resources.put_record(record)
-    record = update_instance(record, "pay-2", detected_cause=ReplacementCause.WIPED)
+    record = update_instance(record, "pay-2", defect=Defect(DefectKind.WIPED))
     assert resources.choose_host(record, None).host == "a2"
 
 

@@ -3,8 +3,8 @@
 from ackctl.lab.model import commands, controller, faults, liveness
 from ackctl.lab.model.execution import Execution
 from ackctl.lab.model.random_search import RandomSchedule
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.reasons import FailoverUnsafe
-from ackctl.protocol.record import ReplacementCause
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
 
@@ -14,7 +14,7 @@ def give_up_former_primary():
     assert commands.request_switchover(world, None)
     run_until(world, lambda: world.record.primary.instance == "db-2")
     assert faults.unmount_state_volume(world, "db-1") and controller.send_report(world, "db-1", 0)
-    run_until(world, lambda: world.record.instances["db-1"].detected_cause is ReplacementCause.WIPED)
+    run_until(world, lambda: world.record.instances["db-1"].defect_kind is DefectKind.WIPED)
     return world
 
 

@@ -16,6 +16,7 @@ from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol import commands, steps
 from ackctl.protocol.commit_statistics import CommitStatistics, CommitTotals, create_histogram
 from ackctl.protocol.configuration import Disposition
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.lifecycle_commands import request_decommission
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.record import ReplacementCause
@@ -217,7 +218,7 @@ def test_report_separates_the_time_of_a_pause(cluster):
     ("step", "expected_count"),
     [
         (steps.FailClone("db-2", "db-3", "error"), 1),
-        (steps.ScheduleReplacement("db-2", ReplacementCause.LOG_PURGED), 1),
+        (steps.RecordDefect("db-2", DefectKind.LOG_PURGED), 1),
         (steps.ScheduleReplacement("db-2", ReplacementCause.PROVISIONING_FAILED), 1),
         (steps.ScheduleReplacement("db-2", ReplacementCause.DRAINED), 0),
         (steps.BeginRemoval("db-2"), 0),

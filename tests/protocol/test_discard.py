@@ -2,13 +2,14 @@
 
 import pytest
 
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.log.retention import get_purgeable_set
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Converged
 from ackctl.protocol.record import ReplacementCause
-from ackctl.protocol.steps import FailClone, RecordCloneBase, ScheduleReplacement
+from ackctl.protocol.steps import FailClone, RecordCloneBase, RecordDefect
 from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster
 
@@ -46,7 +47,7 @@ def test_withdrawn_clone_holds_the_log_until_its_agent_answers(is_confirmed):
 
 def test_kept_clone_that_joins_needs_no_replacement():
     cluster = PlannedCluster("a1 b1", replicas=1)
-    cluster.record = ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(cluster.record, cluster.now)
+    cluster.record = RecordDefect("db-2", DefectKind.WIPED).apply(cluster.record, cluster.now)
     cluster.unreachable.add(name := run_until_clone_starts(cluster))
     cluster.run_for(15, 0.1)
     assert cluster.record.instances[name].replacement_cause is ReplacementCause.PROVISIONING_FAILED
@@ -73,7 +74,7 @@ def test_kept_clone_that_joins_needs_no_replacement():
 def test_withdrawn_clone_is_kept_without_ackers_until_its_agent_has_ended_it(state, phase, is_kept):
     """An agent reports `accepted_version` before it acts on that version."""
     cluster = PlannedCluster("a1 b1", replicas=1)
-    cluster.record = ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(cluster.record, cluster.now)
+    cluster.record = RecordDefect("db-2", DefectKind.WIPED).apply(cluster.record, cluster.now)
     name = run_until_clone_starts(cluster)
     record = FailClone(name, "db-1", "test").apply(cluster.record, cluster.now)
     version = record.instances[name].configuration.version

@@ -4,9 +4,10 @@ import pytest
 
 from ackctl.protocol import steps
 from ackctl.protocol.configuration import Version
+from ackctl.protocol.defects import DefectKind
+from ackctl.protocol.eligibility import may_ack
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from tests.support.controller_records import get_placement
 from tests.support.guard_refusals import create_state, get_member, set_durability, set_instance, set_spec
@@ -120,7 +121,7 @@ def test_attached_replica_is_errant_at_once_for_its_own_uuid(primary_gtids, repl
         ([MARK_ERRANT], {}, "23", "23", "234"),
         ([MARK_ERRANT], {"state": InstanceState.WIPED}, "23", "23", "23"),
         ([MARK_ERRANT, set_durability(ack_set=frozenset({get_member("db-2")}))], {}, "2", "23", "23"),
-        ([steps.ScheduleReplacement("db-4", ReplacementCause.WIPED)], None, "23", "23", "23"),
+        ([steps.RecordDefect("db-4", DefectKind.WIPED)], None, "23", "23", "23"),
     ],
 )
 def test_replicas_that_ack_attach_and_may_hold_writes(edits, report, ackers, attachable, possible_holders):
@@ -135,7 +136,7 @@ def test_cross_zone_acks_exclude_the_zone_of_the_primary(cross_zone_acks, expect
     hosts = {"db-1": "a1", "db-2": "b1", "db-3": "c1", "db-4": "a2"}
     placements = [set_instance(name, placement=get_placement(host)) for name, host in hosts.items()]
     view = create_evidence([*placements, set_spec(cross_zone_acks=cross_zone_acks)], {})
-    assert format_numbers(filter(view.is_ack_eligible, view.replicas)) == expected
+    assert format_numbers(item for item in view.replicas if may_ack(view.record, item)) == expected
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from ackctl.protocol.configuration import (
     Version,
     WriteMode,
 )
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.lifecycle_commands import request_restart
@@ -25,7 +26,6 @@ from ackctl.protocol.record import (
     Failover,
     GtidDifference,
     Recovering,
-    ReplacementCause,
     RequestedRemoval,
 )
 from ackctl.protocol.safety import guard
@@ -170,7 +170,7 @@ BARRIER_REFUSALS = [
 ]
 ACKER_REFUSALS = [
     Refusal("retiring db-4 is still allowed", [set_durability(retiring=frozenset({get_member("db-4")}))]),
-    Refusal("db-4 is unlisted or defective", [set_instance("db-4", detected_cause=ReplacementCause.ERRANT)]),
+    Refusal("db-4 is unlisted or defective", [set_instance("db-4", defect=Defect(DefectKind.ERRANT))]),
     Refusal(
         "db-4 acks outside ack_set",
         [steps.AllowReplica("db-4"), configure_instance("db-4", role=ReplicaRole(acking=True))],

@@ -4,10 +4,10 @@ import pytest
 
 from ackctl.controller.capacity.resources import RecordingResources
 from ackctl.protocol import steps
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Blocked, Converged, FailoverUnsafe
-from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.status import ClusterState, get_cluster_state
 from tests.support.guard_refusals import NOW, create_ready_cluster, create_state, set_durability
 
@@ -43,8 +43,8 @@ def test_incomplete_ackers_expose_the_cluster_and_are_rebuilt_from_the_primary(p
     record = run_planner(progress.record, observations, NOW + 4).record
     replicas = [record.instances[name] for name in REPLICA_NAMES]
     assert record.durability.is_exposed
-    causes = [replica.detected_cause for replica in replicas]
-    assert causes == [ReplacementCause.INCOMPLETE, ReplacementCause.LOST, ReplacementCause.LOST]
+    assert {replica.defect_kind for replica in replicas} == {DefectKind.INCOMPLETE}
+    assert [replica.defect.may_still_ack for replica in replicas] == [False, True, True]
     assert len(record.durability.active_members) == record.ack_count == 2
     assert not any(replica.configuration.role.serving for replica in replicas)
     orders = [instance.clone_order for instance in record.instances.values() if instance.clone_order]

@@ -5,8 +5,9 @@ import pytest
 from ackctl.api.types import ResizeRequest
 from ackctl.controller.http.commands.clusters import resize_record
 from ackctl.protocol import commands
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.record import ReplacementCause
-from ackctl.protocol.steps import BeginRemoval, ScheduleReplacement
+from ackctl.protocol.steps import BeginRemoval, RecordDefect, ScheduleReplacement
 from tests.support.planned_cluster import PlannedCluster
 
 
@@ -37,12 +38,19 @@ def get_free_host(cluster):
     return max(cluster.resources.hosts.keys() - get_hosts(cluster).values())
 
 
-@pytest.mark.parametrize("cause", [ReplacementCause.ERRANT, ReplacementCause.WIPED, ReplacementCause.LOST])
+@pytest.mark.parametrize(
+    "step",
+    [
+        RecordDefect("db-2", DefectKind.ERRANT),
+        RecordDefect("db-2", DefectKind.WIPED),
+        ScheduleReplacement("db-2", ReplacementCause.LOST),
+    ],
+)
 @pytest.mark.parametrize("earlier_request_count", [0, 1])
-def test_repeated_removal_of_a_defective_replica_lowers_the_count_once(cluster, cause, earlier_request_count):
+def test_repeated_removal_of_a_defective_replica_lowers_the_count_once(cluster, step, earlier_request_count):
     for _ in range(earlier_request_count):
         remove_instance(cluster, "db-2")
-    apply_step(cluster, ScheduleReplacement("db-2", cause))
+    apply_step(cluster, step)
     remove_instance(cluster, "db-2")
     remove_instance(cluster, "db-2")
     cluster.run_for(10)
@@ -93,7 +101,7 @@ def test_failure_on_the_requested_host_blocks_the_request_until_it_clears_but_no
     cluster.run_for(10)
     assert cluster.outcome.reason.code == "requested_host_failed"
     assert get_hosts(cluster) == original_hosts | {"db-6": host}
-    apply_step(cluster, ScheduleReplacement("db-3", ReplacementCause.WIPED))
+    apply_step(cluster, RecordDefect("db-3", DefectKind.WIPED))
     cluster.run_for(10)
     assert cluster.record.instances["db-7"].is_caught_up
     assert get_hosts(cluster)["db-2"] == original_hosts["db-2"]

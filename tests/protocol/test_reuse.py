@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.config.spec import SimSettings
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands, record_updates, steps
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.retention import get_purgeable_set
 from ackctl.protocol.planner import advance_record
@@ -136,17 +137,16 @@ def test_regrowth_to_the_earlier_size_reuses_every_copy(hosts):
 
 def test_repair_reuses_a_copy():
     cluster = create_shrunk_cluster()
-    cluster.record = steps.ScheduleReplacement("db-2", ReplacementCause.WIPED).apply(
-        cluster.record, cluster.now
-    )
+    cluster.record = steps.RecordDefect("db-2", DefectKind.WIPED).apply(cluster.record, cluster.now)
     assert "add_instance" not in get_kinds(cluster.run_for(5))
     assert cluster.record.instances["db-3"].is_caught_up
 
 
-@pytest.mark.parametrize("cause", list(ReplacementCause))
+@pytest.mark.parametrize("cause", [*ReplacementCause, *DefectKind])
 def test_replaced_copy_returns_only_after_a_drain(cause):
     cluster = create_shrunk_cluster()
-    cluster.record = record_updates.update_instance(cluster.record, "db-3", detected_cause=cause)
+    changes = {"defect": Defect(cause)} if isinstance(cause, DefectKind) else {"detected_cause": cause}
+    cluster.record = record_updates.update_instance(cluster.record, "db-3", **changes)
     cluster.declare(replicas=2)
     assert ("reuse_instance" in get_kinds(cluster.run_for(5))) == (cause is ReplacementCause.DRAINED)
 
@@ -180,7 +180,7 @@ def test_reused_copy_is_no_donor_before_it_has_caught_up():
 
 @pytest.mark.parametrize(
     ("age", "previous_count", "expected_type"),
-    [(900, 1_000_000, "Timer"), (1100, 1_200_000, "SampleBacklog"), (1100, 1_100_000, "ScheduleReplacement")],
+    [(900, 1_000_000, "Timer"), (1100, 1_200_000, "SampleBacklog"), (1100, 1_100_000, "RecordDefect")],
 )
 def test_catch_up_that_would_outlast_a_clone_is_abandoned(age, previous_count, expected_type):
     cluster = PlannedCluster()
@@ -193,7 +193,7 @@ def test_catch_up_that_would_outlast_a_clone_is_abandoned(age, previous_count, e
 
 @pytest.mark.parametrize(
     ("donor_lag", "copy_lag", "expected_type"),
-    [(1, 1200, "ScheduleReplacement"), (1100, 1200, "SampleBacklog"), (1100, 12_000, "ScheduleReplacement")],
+    [(1, 1200, "RecordDefect"), (1100, 1200, "SampleBacklog"), (1100, 12_000, "RecordDefect")],
 )
 def test_delay_that_the_donors_share_does_not_abandon_a_catch_up(donor_lag, copy_lag, expected_type):
     cluster = PlannedCluster()

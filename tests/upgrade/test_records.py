@@ -35,9 +35,7 @@ for value in (
 def test_requests_defects_and_modes_are_migrated(old_release):
     lines = old_release.run_script(OLD_SCRIPT).splitlines()
     *managed, restored, importing = (decode_value(line.encode(), StoredCluster).record for line in lines)
-    assert [
-        (item.request, item.detected_cause) for record in managed for item in record.instances.values()
-    ] == [
+    assert [(item.request, item.defect_kind) for record in managed for item in record.instances.values()] == [
         (RequestedReplacement(), None),
         (RequestedRemoval(), None),
         (None, "wiped"),

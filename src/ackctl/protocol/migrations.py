@@ -20,6 +20,13 @@ def migrate_record_v1(record: Document) -> None:
         _split_replacement_cause(instance, is_shrinking)
 
 
+def migrate_record_v4(record: Document) -> None:
+    """Versions 1 to 4 stored a defect as a cause of a replacement."""
+    for instance in record["instances"].values():
+        if instance.get("detected_cause") in ("errant", "incomplete", "wiped", "log_purged", "reuse_failed"):
+            instance["defect"] = {"kind": instance.pop("detected_cause")}
+
+
 def _extract_mode(record: Document) -> Document:
     is_unmanaged, is_restored = record.pop("needs_adoption"), record.pop("is_restored")
     if hosts := record.pop("adoption_hosts"):

@@ -20,6 +20,7 @@ from ackctl.protocol.configuration import (
     Version,
     derive_id,
 )
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.safety.invariant import Durability, Member
@@ -37,27 +38,13 @@ class Placement(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ReplacementCause(StrEnum):
+    """Why a copy without a `Defect` is replaced."""
+
     REQUESTED = "requested"
     DRAINED = "drained"
     LOST = "lost"
+    """It has been unhealthy, or in a crash loop, for too long."""
     PROVISIONING_FAILED = "provisioning_failed"
-    ERRANT = "errant"
-    WIPED = "wiped"
-    LOG_PURGED = "log_purged"
-    REUSE_FAILED = "reuse_failed"
-    INCOMPLETE = "incomplete"
-
-
-DEFECTS = frozenset(
-    {
-        ReplacementCause.ERRANT,
-        ReplacementCause.WIPED,
-        ReplacementCause.LOG_PURGED,
-        ReplacementCause.REUSE_FAILED,
-        ReplacementCause.INCOMPLETE,
-    }
-)
-"""An instance with one of these causes is never again an acker, a donor or a candidate."""
 
 
 CRASH_LOOP_RESTART_COUNT = 5
@@ -151,6 +138,7 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     """An operator's intent. Only commands set or withdraw it."""
     detected_cause: ReplacementCause | None = None
     """Why the planner replaces the instance."""
+    defect: Defect | None = None
     is_leaving: bool = False
     """The removal has begun: the instance is detached and does not ack again."""
     stopped_at: float | None = None
@@ -214,17 +202,26 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
 
     @property
     def is_defective(self) -> bool:
-        return self.detected_cause in DEFECTS
+        """It has a defect with which it must not attach."""
+        return self.defect is not None and not self.defect.may_still_ack
 
     @property
-    def replacement_cause(self) -> ReplacementCause | None:
-        return ReplacementCause.REQUESTED if self.request and not self.is_defective else self.detected_cause
+    def defect_kind(self) -> DefectKind | None:
+        return self.defect.kind if self.defect else None
 
     @property
-    def reuse_obstacle(self) -> ReplacementCause | None:
+    def needs_repair(self) -> bool:
+        return self.defect is not None or self.replacement_cause is ReplacementCause.LOST
+
+    @property
+    def replacement_cause(self) -> ReplacementCause | DefectKind | None:
+        return self.defect_kind or (ReplacementCause.REQUESTED if self.request else self.detected_cause)
+
+    @property
+    def reuse_obstacle(self) -> ReplacementCause | DefectKind | None:
         """A shrink or a drain implies nothing about the data. Every other cause of a removal can."""
-        if self.detected_cause not in (None, ReplacementCause.DRAINED):
-            return self.detected_cause
+        if self.defect or self.detected_cause not in (None, ReplacementCause.DRAINED):
+            return self.defect_kind or self.detected_cause
         return ReplacementCause.REQUESTED if isinstance(self.request, RequestedReplacement) else None
 
     @property

@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, Version
+from ackctl.protocol.defects import Defect
 from ackctl.protocol.record import ClusterRecord
 
 
@@ -63,6 +64,12 @@ def allow_replica(record: ClusterRecord, name: str, now: float) -> ClusterRecord
     if role is None or name in role.allowed_replicas:
         return record
     return configure_primary(record, now, allowed_replicas=role.allowed_replicas | {name})
+
+
+def record_defect(record: ClusterRecord, name: str, defect: Defect, now: float) -> ClusterRecord:
+    if not defect.may_still_ack:
+        record = detach_instance(record, name, now)
+    return update_instance(record, name, defect=defect, detected_cause=None)
 
 
 def detach_instance(record: ClusterRecord, name: str, now: float) -> ClusterRecord:

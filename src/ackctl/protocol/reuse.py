@@ -10,7 +10,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.reasons import Reason
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.view import ClusterView
 
@@ -31,7 +31,7 @@ class CloneIsFaster(Reason, frozen=True):
 
 class CopyReplaced(Reason, frozen=True):
     message_template = "it was replaced ({cause})"
-    cause: ReplacementCause
+    cause: str
 
 
 class CopyExpired(Reason, frozen=True):

@@ -4,12 +4,13 @@ from collections.abc import Mapping
 from enum import StrEnum
 
 from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
+from ackctl.protocol.defects import DefectKind
+from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.lifecycle_reasons import Decommissioned
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
-from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait, XaTransactionsUnresolved
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
 from ackctl.protocol.view import ClusterView
@@ -60,8 +61,7 @@ def _is_degraded(view: ClusterView) -> bool:
         if not instance.is_removed
     )
     return any(
-        replica.is_defective
-        or replica.replacement_cause is ReplacementCause.LOST
+        replica.needs_repair
         or replica.ack_failure_count
         or view.get_live_observation(replica) is None
         or (_has_failed_in_resize(view, replica) if is_resizing else not view.is_healthy(replica))
@@ -124,7 +124,7 @@ def get_instance_state(
     if not observation.is_source_connected:
         return "catching_up" if view.get_health(instance).state is HealthState.CONNECTING else "disconnected"
     if view.get_health(instance).state is HealthState.INCOMPLETE:
-        return str(ReplacementCause.INCOMPLETE)
+        return str(DefectKind.INCOMPLETE)
     if instance.configuration.is_held and not observation.is_hold_ended:
         return "held"
     if instance.get_preparation(PreparationKind.STOP):

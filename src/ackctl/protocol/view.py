@@ -3,16 +3,21 @@
 import functools
 from collections.abc import Mapping
 
+from ackctl.protocol import eligibility
 from ackctl.protocol.configuration import Peer, ReplicaRole
-from ackctl.protocol.instance.health import Health, HealthState, assess_health, is_configuration_failing
+from ackctl.protocol.instance.health import (
+    Health,
+    HealthState,
+    assess_health,
+    is_configuration_failing,
+    is_past_grace_period,
+)
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
     ClusterRecord,
     InstanceRecord,
-    ReplacementCause,
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
-from ackctl.protocol.timeouts import TIMEOUTS
 
 
 def get_peer(instance: InstanceRecord) -> Peer:
@@ -47,14 +52,13 @@ class ClusterView(ClusterEvidence):
         return self.get_lag(replica) > self.record.spec.max_replica_lag
 
     def is_past_grace_period(self, instance: InstanceRecord) -> bool:
-        since = instance.unhealthy_since
-        return since is not None and self.now >= since + TIMEOUTS.failure_grace_period
+        return is_past_grace_period(instance, self.now)
 
     def has_lost_applier(self, replica: InstanceRecord) -> bool:
         """Return whether its applier has failed for so long that the replica is being replaced."""
         observation = self.get_live_observation(replica)
         is_failed = observation is not None and observation.is_applier_failed
-        return is_failed and replica.replacement_cause is ReplacementCause.LOST
+        return is_failed and replica.needs_repair
 
     def has_acker_failed(self, instance: InstanceRecord) -> bool:
         return instance.name in self.late_acker_names or self._is_acker_lost(instance)
@@ -98,7 +102,7 @@ class ClusterView(ClusterEvidence):
         is_candidate = instance.added_generation > 1 and not self.is_acker(instance)
         if is_candidate and instance.placement.zone == self._saturated_zone:
             return False
-        return super().is_ack_eligible(instance)
+        return eligibility.may_ack(self.record, instance)
 
     @functools.cached_property
     def _saturated_zone(self) -> str | None:
@@ -190,16 +194,9 @@ class ClusterView(ClusterEvidence):
             if not instance.is_leaving and not instance.replacement_cause
         ]
 
-    def has_wrong_data(self, instance: InstanceRecord) -> bool:
-        """Return whether an instance that may still ack is errant or incomplete."""
-        observation = self.get_live_observation(instance) if self.is_past_grace_period(instance) else None
-        return bool(observation and self.get_missing_set(observation)) or self.is_errant_acker(instance)
-
     def get_valid_copy(self, name: str) -> InstanceRecord | None:
         instance = self.record.instances.get(name)
-        if instance is None or instance.is_defective or instance.is_removed:
-            return None
-        return None if self.has_wrong_data(instance) else instance
+        return instance if instance and eligibility.has_valid_data(self, instance, self.now) else None
 
     def get_donor_names(self) -> set[str]:
         return {order.donor.instance for instance in self.instances if (order := instance.clone_order)}

@@ -15,7 +15,7 @@ from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.rollouts.state import Rollout
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.messages import PROTOCOL_VERSION
-from ackctl.protocol.migrations import Document, migrate_record_v1
+from ackctl.protocol.migrations import Document, migrate_record_v1, migrate_record_v4
 from ackctl.protocol.record import ClusterRecord
 from ackctl.store.interface import Entry, Put, StoreError
 
@@ -36,7 +36,7 @@ INCOMPLETE_RESTORE_MESSAGE = (
 )
 
 FORMAT_VERSION: Final = 5
-"""Versions 3 to 5 add only fields with defaults to version 2, which therefore needs no migration."""
+"""Versions 3 and 4 add only fields with defaults to version 2, so all three share one migration."""
 RESIZED_FIELDS = ("replicas", "ack_count", "ack_floor")
 
 
@@ -48,6 +48,10 @@ class StoredValue(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     @staticmethod
     def migrate_v1(document: Document) -> None:
         """Edit a value of format version 1 into one of version 2."""
+
+    @staticmethod
+    def migrate_v4(document: Document) -> None:
+        """Edit a value of format version 2 to 4 into one of version 5."""
 
 
 class QueuedClone(Struct, frozen=True, order=True, kw_only=True, forbid_unknown_fields=True):
@@ -121,6 +125,10 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     def migrate_v1(document: Document) -> None:
         migrate_record_v1(document["record"])
 
+    @staticmethod
+    def migrate_v4(document: Document) -> None:
+        migrate_record_v4(document["record"])
+
 
 class StoredHost(StoredValue, frozen=True, kw_only=True):
     spec: HostSpec
@@ -190,11 +198,13 @@ def decode_value(content: bytes, value_type: type[ValueT]) -> ValueT:
     except msgspec.ValidationError:
         document = msgspec.json.decode(content, type=Document)
     check_format_version(document.get("format_version"))
-    if document["format_version"] == 1:
-        try:
-            value_type.migrate_v1(document)
-        except (LookupError, TypeError, AttributeError) as error:
-            raise msgspec.DecodeError(f"the value does not match format_version=1: {error!r}") from error
+    version = document["format_version"]
+    try:
+        for last_version, migrate in (1, value_type.migrate_v1), (4, value_type.migrate_v4):
+            if version <= last_version:
+                migrate(document)
+    except (LookupError, TypeError, AttributeError) as error:
+        raise msgspec.DecodeError(f"the value does not match format_version={version}: {error!r}") from error
     return msgspec.convert(document | {"format_version": FORMAT_VERSION}, value_type)
 
 

@@ -108,7 +108,7 @@ def _may_lose_hold(world: World, view: ClusterView, instance: InstanceRecord) ->
     is_lost = since is not None and view.now - since >= view.record.spec.replace_after
     # A second fault can reset `unhealthy_since` of a replica whose applier has failed for that long.
     is_lost |= (
-        instance.detected_cause is ReplacementCause.LOST
+        (instance.detected_cause is ReplacementCause.LOST or instance.defect is not None)
         and database.is_applier_stalled(world.nodes[instance.name])
         and not view.is_acker(instance)
     )

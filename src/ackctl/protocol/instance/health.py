@@ -8,6 +8,7 @@ from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.safety.evidence import ClusterEvidence
+from ackctl.protocol.timeouts import TIMEOUTS
 
 ACK_RETRY_DELAYS = (0.0, 10.0, 60.0, 300.0)
 """Seconds from each consecutive failure of an acker to its next attempt. After one more it is unhealthy."""
@@ -48,6 +49,11 @@ class Health(Struct, frozen=True):
 
 
 HEALTHY = Health(HealthState.HEALTHY)
+
+
+def is_past_grace_period(instance: InstanceRecord, now: float) -> bool:
+    since = instance.unhealthy_since
+    return since is not None and now >= since + TIMEOUTS.failure_grace_period
 
 
 def is_configuration_failing(instance: InstanceRecord, observation: Observation) -> bool:

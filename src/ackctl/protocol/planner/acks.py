@@ -14,7 +14,7 @@ from ackctl.protocol.reasons import (
     TooFewCrossZoneReplicas,
     Wait,
 )
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import (
     ClearAckFailures,
     DegradeAckCount,
@@ -205,8 +205,7 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
     # A switchover changes which zones may ack, but it needs a quorum under the current primary.
     has_eligible_replica = any(
-        view.is_ack_eligible(replica) and replica.replacement_cause is not ReplacementCause.LOST
-        for replica in view.replicas
+        view.is_ack_eligible(replica) and not replica.needs_repair for replica in view.replicas
     )
     is_switchover_pending = primary.replacement_cause and view.has_ack_quorum() and has_eligible_replica
     if eligible_count < spec.ack_count and not is_switchover_pending:

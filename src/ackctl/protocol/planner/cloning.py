@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from ackctl.protocol.basis import Lineage, get_lineage, get_partial_copy_donor
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
+from ackctl.protocol.eligibility import may_donate
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.health import HealthState
-from ackctl.protocol.log.replication import can_replicate_from, get_applied_position
-from ackctl.protocol.observation import CloneProgress, InstanceState, Observation
+from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import (
     AwaitingConfirmation,
@@ -39,9 +39,7 @@ UNREACHABLE_DONOR_WAIT_SHARE = 0.1
 """Of the time of a partial copy, which only that donor can continue. At full size it covers a reboot."""
 
 
-def plan_clones(
-    view: ClusterView, primary: InstanceRecord, observation: Observation, resources: Resources
-) -> Decisions:
+def plan_clones(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
     recipients = [replica for replica in view.replicas if not replica.has_data]
     for recipient in recipients:
         if view.is_in_first_recovery(recipient):
@@ -51,7 +49,7 @@ def plan_clones(
             yield _explain_failures(recipient, _supervise_clone(view, primary, recipient, order))
     for recipient in recipients:
         if _is_idle(view, recipient) and not view.record.is_paused:
-            decision = _plan_clone_start(view, primary, observation, recipient, resources)
+            decision = _plan_clone_start(view, primary, recipient, resources)
             yield _explain_failures(recipient, decision)
 
 
@@ -193,7 +191,6 @@ def _plan_stall(
 def _plan_clone_start(
     view: ClusterView,
     primary: InstanceRecord,
-    observation: Observation,
     recipient: InstanceRecord,
     resources: Resources,
 ) -> Decision:
@@ -206,7 +203,7 @@ def _plan_clone_start(
     if _may_have_deposed_tail(view, recipient):
         return Wait(AwaitingConfirmation((recipient.name,)))
     donors_by_recipient = {
-        replica.name: _rank_donors(view, primary, observation, replica)
+        replica.name: _rank_donors(view, primary, replica)
         for replica in view.replicas
         if _is_idle(view, replica)
         and not _may_have_deposed_tail(view, replica)
@@ -337,26 +334,13 @@ def _is_abort_pending(view: ClusterView, donor: InstanceRecord) -> bool:
 
 
 def _rank_donors(
-    view: ClusterView, primary: InstanceRecord, primary_observation: Observation, recipient: InstanceRecord
+    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord
 ) -> list[InstanceRecord]:
     """Return the free donors, starting with those that commits need least, then those that send least."""
-    replicas = [
-        replica
-        for replica in view.get_attachable_replicas()
-        if (observation := view.get_live_observation(replica))
-        and observation.clone_precondition_error is None
-        and not replica.reuse
-        and not (view.get_errant_set(observation) or view.get_missing_set(observation))
-        and can_replicate_from(get_applied_position(observation), primary_observation)
-        and not view.is_past_grace_period(replica)
-    ]
+    replicas = [replica for replica in view.get_attachable_replicas() if may_donate(view, replica, view.now)]
     # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
     uses_primary = not replicas or list_recent_failures(recipient) or not view.record.established_ack_count
-    donors = (
-        [*replicas, primary]
-        if uses_primary and not primary_observation.clone_precondition_error
-        else replicas
-    )
+    donors = [*replicas, primary] if uses_primary and may_donate(view, primary, view.now) else replicas
     failures = list_recent_failures(recipient)
     min_failure_count = min((failures.count(donor.name) for donor in donors), default=0)
     idle_recipients = [replica for replica in view.replicas if _is_idle(view, replica)]

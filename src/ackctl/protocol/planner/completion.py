@@ -1,8 +1,8 @@
 """Complete a resize that is done except for the repair of instances that it did not add."""
 
+from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.planner.rotation import is_rotating
-from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import CompleteResize

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from ackctl.protocol.eligibility import may_promote
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.candidates import (
@@ -36,7 +37,7 @@ def elect_primary(view: ClusterView, primary: InstanceRecord, failover: Failover
 
 
 def _can_work(instance: InstanceRecord, evidence: Observation) -> bool:
-    return not (instance.is_defective or evidence.is_applier_failed or evidence.is_log_failed)
+    return may_promote(instance) and not (evidence.is_applier_failed or evidence.is_log_failed)
 
 
 class _Election:
@@ -98,7 +99,7 @@ class _Election:
             instance
             for instance in instances
             if instance.name in self.fenced
-            and not instance.is_defective
+            and may_promote(instance)
             and not self.fenced[instance.name].is_log_failed
             and self._has_history(self.fenced[instance.name], required_set)
         ]
@@ -204,7 +205,7 @@ class _Election:
             return None
         candidates = self._get_holders(self.usable_replicas, EMPTY_GTID_SET)
         candidates += self._get_primary_candidates(EMPTY_GTID_SET)
-        defective = [replica for replica in self.view.replicas if replica.is_defective]
+        defective = [replica for replica in self.view.replicas if not may_promote(replica)]
         required_set = self.durability.required_set
         if defective and not self._get_holders(candidates, required_set):
             if not self._has_elapsed(TIMEOUTS.failover):

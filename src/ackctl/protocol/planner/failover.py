@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from ackctl.protocol import eligibility
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.observation import Exposure
 from ackctl.protocol.planner.candidates import lacks_cross_zone_replicas
@@ -14,7 +15,7 @@ from ackctl.protocol.reasons import (
     AwaitingLeaseExpiry,
     Wait,
 )
-from ackctl.protocol.record import Failover, InstanceRecord, ReplacementCause
+from ackctl.protocol.record import Failover, InstanceRecord
 from ackctl.protocol.steps import (
     AbortFailover,
     CancelReplacement,
@@ -54,7 +55,7 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
             yield Timer(failover.started_at + timeout)
     # The gap that only the failed primary's log had is no defect under another primary.
     for replica in view.replicas:
-        if replica.detected_cause is ReplacementCause.LOG_PURGED and view.get_fenced_evidence(replica):
+        if eligibility.needs_other_primary(replica) and view.get_fenced_evidence(replica):
             yield CancelReplacement(replica.name)
     decision = elect_primary(view, primary, failover)
     yield from plan_primary_recovery(view, primary, decision)

@@ -1,10 +1,12 @@
 """Rule 19: compare each replica's set with the history of a primary that runs."""
 
+from ackctl.protocol import eligibility
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import Exposure, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
-from ackctl.protocol.steps import MarkExposed, RecordGtidDifference, RequestBarrier, ScheduleReplacement
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.steps import MarkExposed, RecordDefect, RecordGtidDifference, RequestBarrier
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
@@ -50,10 +52,10 @@ def _plan_rebuild(view: ClusterView, replica: InstanceRecord) -> Decisions:
     """An incomplete replica still stores what it acks. It does so until K others can."""
     if not (skipped_set := view.get_skipped_set(replica)):
         return
-    is_needed = view.is_acker(replica) and view.count_available_ackers() <= view.record.ack_count
-    cause = ReplacementCause.LOST if is_needed else ReplacementCause.INCOMPLETE
-    if replica.detected_cause is not cause:
-        yield ScheduleReplacement(replica.name, cause, f"it lacks {skipped_set}")
+    kind, other_count = DefectKind.INCOMPLETE, view.count_available_ackers() - 1
+    is_needed = view.is_acker(replica) and eligibility.needs_acks(view.record, kind, other_count)
+    if not (is_needed and replica.defect):
+        yield RecordDefect(replica.name, kind, f"it lacks {skipped_set}", skipped_set, is_needed)
 
 
 def _plan_difference(

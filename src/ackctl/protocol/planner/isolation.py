@@ -5,12 +5,13 @@ Its replicas may be cut off from it, or need transactions that only another log 
 
 from collections.abc import Mapping, Sequence
 
+from ackctl.protocol import eligibility
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.candidates import can_follow, choose_candidate, meets_floor
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import CatchingUp, Wait
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import ReplaceIsolatedPrimary
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
@@ -29,7 +30,7 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
         for instance in view.instances
         if (live_observation := view.get_live_observation(instance))
         and not live_observation.is_log_failed
-        and (not instance.is_defective or instance.detected_cause is ReplacementCause.LOG_PURGED)
+        and (not instance.is_defective or eligibility.needs_other_primary(instance))
     }
     replicas = [replica for replica in view.replicas if replica.name in live]
     behind = [replica for replica in replicas if replica.is_defective]
@@ -63,7 +64,7 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
             and any(can_follow(live[replica.name], live[item.name]) for replica in behind)
             and _can_serve(view, item, [primary, *attached, *behind], live)
         ]
-    if targets:
+    if targets := list(filter(eligibility.may_promote, targets)):
         lowest_count = min(target.isolation_count for target in targets)
         targets = [target for target in targets if target.isolation_count == lowest_count]
         target = choose_candidate(view, targets, live, elapsed=0.0)
@@ -76,8 +77,7 @@ def defer_rebuilds(view: ClusterView, primary: Observation, decisions: Decisions
     behind = [
         observation
         for replica in view.replicas
-        if replica.detected_cause is ReplacementCause.LOG_PURGED
-        and (observation := view.get_live_observation(replica))
+        if eligibility.needs_other_primary(replica) and (observation := view.get_live_observation(replica))
     ]
     if behind and not primary.is_gate_open and view.now < deadline:
         for source in filter(None, map(view.get_live_observation, view.get_attachable_replicas())):

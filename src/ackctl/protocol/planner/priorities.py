@@ -176,7 +176,7 @@ PRIORITIES = (
     Operation("a failure explains the waits below", lambda c: _explain_problems(c.view)),
     Operation(
         "a clone takes longest, and its donor must be chosen before it stops syncing",
-        lambda c: cloning.plan_clones(c.view, c.primary, c.observation, c.resources),
+        lambda c: cloning.plan_clones(c.view, c.primary, c.resources),
     ),
     Operation(
         "a flush precedes the end of a catch-up",

@@ -1,6 +1,8 @@
 """Rule 15: a failed primary's tail stays uncommitted during a failover, unless the failover needs its log."""
 
+from ackctl.protocol import eligibility
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import CutTail, FindMarkers, KeepTail
 from ackctl.protocol.observation import Observation
@@ -15,14 +17,14 @@ from ackctl.protocol.reasons import (
     CopyUnexamined,
     Wait,
 )
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import (
     ExamineTransactions,
     FenceInstance,
     FenceIsolatedPrimary,
     MarkErrant,
+    RecordDefect,
     RecoverPrimary,
-    ScheduleReplacement,
 )
 from ackctl.protocol.steps.tail import RecordLostCommits
 from ackctl.protocol.view import ClusterView
@@ -74,15 +76,16 @@ def _is_last_acker(view: ClusterView, instance: InstanceRecord, errant_set: Gtid
         and not errant_set.exclude_uuid(str(instance.configuration.incarnation))
         and view.primary_observation is not None
         and not (view.record.failover or view.has_acker_failed(instance))
-        and view.count_available_ackers() <= view.record.spec.ack_floor
+        and eligibility.needs_acks(view.record, DefectKind.ERRANT, view.count_available_ackers() - 1)
     )
 
 
 def plan_divergence(view: ClusterView, instance: InstanceRecord, errant_set: GtidSet) -> Decisions:
     """Mark the instance errant, unless its agent finds only markers of deposed primaries in `errant_set`."""
     if _is_last_acker(view, instance, errant_set):
-        if instance.detected_cause is not ReplacementCause.LOST:
-            yield ScheduleReplacement(instance.name, ReplacementCause.LOST, f"it has written {errant_set}")
+        if instance.defect is None:
+            detail = f"it has written {errant_set}"
+            yield RecordDefect(instance.name, DefectKind.ERRANT, detail, errant_set, may_still_ack=True)
         return
     primary_origins = dict(view.record.durability.checkpoint.entries).keys()
     may_be_markers = (

@@ -4,13 +4,13 @@ from collections.abc import Callable
 from functools import partial
 
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.rejoin import plan_lost_commits
-from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.surplus import awaits_failed_replica, choose_surplus_replica
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import (

@@ -3,14 +3,15 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.defects import DefectKind
+from ackctl.protocol.eligibility import may_serve
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.lag import check_catch_up_lag, is_draining, needs_drain
 from ackctl.protocol.planner.preparation import plan_warm_up
-from ackctl.protocol.planner.settings import may_serve_clients
 from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, Wait
-from ackctl.protocol.record import InstanceRecord, ReplacementCause
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import (
     AllowReplica,
     ConfigurePrimary,
@@ -19,8 +20,8 @@ from ackctl.protocol.steps import (
     MarkCaughtUp,
     ReadmitReaders,
     RecordCloneBase,
+    RecordDefect,
     RequestBarrier,
-    ScheduleReplacement,
 )
 from ackctl.protocol.view import ClusterView, get_peer
 
@@ -36,7 +37,7 @@ def plan_purged_replicas(view: ClusterView, primary_observation: Observation) ->
         if evidence is None or not is_static or evidence.is_source_connected:
             continue
         if not can_replicate_from(get_received_position(evidence), primary_observation):
-            yield ScheduleReplacement(replica.name, ReplacementCause.LOG_PURGED)
+            yield RecordDefect(replica.name, DefectKind.LOG_PURGED)
 
 
 def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: PrimaryRole) -> Decisions:
@@ -45,7 +46,7 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
         role = replica.configuration.role
         if replica.name in primary_role.allowed_replicas:
             is_attached = isinstance(role, ReplicaRole) and role.source == source
-            is_serving = replica.is_caught_up and may_serve_clients(view, replica)
+            is_serving = replica.is_caught_up and may_serve(view, replica, view.now)
             draining = is_serving and needs_drain(view, replica)
             max_lag = view.record.spec.max_replica_lag if draining else None
             desired_role = ReplicaRole(

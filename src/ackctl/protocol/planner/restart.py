@@ -1,6 +1,8 @@
 """Rule 16: restart one instance at a time at an unchanged K, and the primary after a switchover."""
 
 from ackctl.config.times import parse_window
+from ackctl.protocol.defects import DefectKind
+from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.lifecycle_reasons import (
     NoRestartTarget,
     NoSpareAcker,
@@ -12,11 +14,10 @@ from ackctl.protocol.lifecycle_reasons import (
 )
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
-from ackctl.protocol.planner.settings import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import Blocked, Wait
-from ackctl.protocol.record import InstanceRecord, ReplacementCause, Restart, RestartPhase, Switchover
+from ackctl.protocol.record import InstanceRecord, Restart, RestartPhase, Switchover
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import AbortSwitchover
 from ackctl.protocol.steps.restart import (
@@ -76,10 +77,10 @@ def _plan_rejoin(view: ClusterView, instance: InstanceRecord) -> Decisions:
         view.get_live_observation(instance),
         view.get_health(instance).describe(),
     )
-    if instance.detected_cause is ReplacementCause.WIPED and not instance.is_durable:
+    if instance.defect_kind is DefectKind.WIPED and not instance.is_durable:
         # It was durable at its shutdown, so it has run with the new settings since.
         yield SkipRestart(name)
-    elif (cause := instance.detected_cause) and cause not in VOLUNTARY_CAUSES:
+    elif (cause := instance.defect_kind or instance.detected_cause) and cause not in VOLUNTARY_CAUSES:
         yield HaltRestart(name, f"it has not returned and is replaced ({cause})")
     elif instance is view.primary or _is_serving(view, instance):
         yield FinishRestart(name)

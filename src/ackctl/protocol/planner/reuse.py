@@ -2,10 +2,11 @@
 
 import math
 
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
 from ackctl.protocol.reasons import AwaitingConfirmation, Wait
-from ackctl.protocol.record import InstanceRecord, ReplacementCause, ReuseProgress
+from ackctl.protocol.record import InstanceRecord, ReuseProgress
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.reuse import (
     ReuseIsFaster,
@@ -14,7 +15,7 @@ from ackctl.protocol.reuse import (
     estimate_reuse,
     list_retained_copies,
 )
-from ackctl.protocol.steps import ReuseInstance, SampleBacklog, ScheduleReplacement
+from ackctl.protocol.steps import RecordDefect, ReuseInstance, SampleBacklog
 from ackctl.protocol.view import ClusterView
 
 STOP_CONFIRMATION_TIMEOUT = 60.0
@@ -62,12 +63,12 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
     """Replace a reused copy that is damaged, or whose measured catch-up would outlast a new clone."""
     start = view.get_activity(replica, ActivityKind.START)
     if start and start.state is ActivityState.FAILED:
-        yield ScheduleReplacement(replica.name, ReplacementCause.REUSE_FAILED, start.detail)
+        yield RecordDefect(replica.name, DefectKind.REUSE_FAILED, start.detail)
     primary, observation = view.primary_observation, view.get_live_observation(replica)
     if observation:
         is_apply_error = observation.is_applier_failed and observation.is_source_connected
         if error := observation.storage_error or (observation.error if is_apply_error else None):
-            yield ScheduleReplacement(replica.name, ReplacementCause.REUSE_FAILED, error)
+            yield RecordDefect(replica.name, DefectKind.REUSE_FAILED, error)
     # It acks before it has caught up only if commits need it.
     if primary is None or observation is None or view.is_acker(replica):
         return
@@ -94,7 +95,7 @@ def plan_fallback(view: ClusterView, replica: InstanceRecord, progress: ReusePro
                 f"its backlog went from {progress.backlog_count:,} to {estimate.backlog_count:,} "
                 f"transactions in {duration:.0f} s, so a clone is faster"
             )
-            yield ScheduleReplacement(
-                replica.name, ReplacementCause.REUSE_FAILED, view.get_health(replica).describe() or detail
+            yield RecordDefect(
+                replica.name, DefectKind.REUSE_FAILED, view.get_health(replica).describe() or detail
             )
         yield SampleBacklog(replica.name, estimate.backlog_count)

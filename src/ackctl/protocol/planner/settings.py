@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable
 
+from ackctl.protocol.eligibility import find_setting_differences, is_withheld_from_clients
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, SettingsDiffer, Wait
 from ackctl.protocol.record import InstanceRecord
-from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.steps import RequestBarrier, UpdateEngineSettings
 from ackctl.protocol.view import ClusterView
 
@@ -48,21 +48,7 @@ def plan_reconnection(view: ClusterView, replicas: Iterable[InstanceRecord]) -> 
     return Wait(AwaitingConfirmation(names)) if names else None
 
 
-def find_differences(view: ClusterView, replica: InstanceRecord) -> tuple[str, ...]:
-    return describe_differences(view.get_live_observation(replica), view.primary_observation)
-
-
-def is_withheld_from_clients(view: ClusterView, replica: InstanceRecord) -> bool:
-    """It still acks. One that has served goes on, or a change on the primary would end all reads."""
-    return replica.needs_settings_check and bool(find_differences(view, replica))
-
-
-def may_serve_clients(view: ClusterView, replica: InstanceRecord) -> bool:
-    is_unchecked = replica.needs_settings_check and view.get_live_observation(replica) is None
-    return not (is_unchecked or is_withheld_from_clients(view, replica) or view.has_wrong_data(replica))
-
-
 def explain_withheld_replicas(view: ClusterView) -> Decisions:
     for replica in view.get_retained_instances():
         if replica.is_caught_up and is_withheld_from_clients(view, replica):
-            yield Blocked(SettingsDiffer(replica.name, find_differences(view, replica)))
+            yield Blocked(SettingsDiffer(replica.name, find_setting_differences(view, replica)))

@@ -1,6 +1,7 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
 from ackctl.config.units import format_size
+from ackctl.protocol.eligibility import has_transient_defect
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.planner.cloning import (
@@ -73,7 +74,7 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
                 yield from plan_fallback(view, instance, instance.reuse)
             yield from _plan_loss(view, instance, resources)
         elif (cause is ReplacementCause.DRAINED and not is_draining) or (
-            cause in TRANSIENT_CAUSES and has_returned and can_cancel
+            (cause in TRANSIENT_CAUSES or has_transient_defect(instance)) and has_returned and can_cancel
         ):
             yield CancelReplacement(instance.name)
 
@@ -235,9 +236,7 @@ def _is_slot_pending(view: ClusterView) -> bool:
     eligible_replicas = [
         replica
         for replica in view.replicas
-        if replica.holds_slot
-        and replica.replacement_cause is not ReplacementCause.LOST
-        and view.is_ack_eligible(replica)
+        if replica.holds_slot and not replica.needs_repair and view.is_ack_eligible(replica)
     ]
     is_replacing = any(
         instance.replacement_cause is ReplacementCause.REQUESTED

@@ -4,7 +4,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from ackctl.protocol.configuration import PreparationKind
-from ackctl.protocol.planner.settings import is_withheld_from_clients
+from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.versions import is_older

@@ -1,10 +1,10 @@
 """Rule 11: move the primary role without losing a transaction."""
 
 from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
+from ackctl.protocol.eligibility import find_setting_differences
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position, get_received_position
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
-from ackctl.protocol.planner.settings import find_differences
 from ackctl.protocol.reasons import (
     AwaitingBarrier,
     AwaitingConfirmation,
@@ -53,7 +53,7 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
         replica
         for replica in ready_replicas
         if count_ackers(replica) >= view.record.ack_count
-        and not find_differences(view, replica)
+        and not find_setting_differences(view, replica)
         and not find_older_followers(view, replica)
         and not _find_replicas_behind_log(view, replica)
         and not replica.get_preparation(PreparationKind.STOP)
@@ -121,7 +121,7 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
 
 
 def _explain_unfit_target(view: ClusterView, target: InstanceRecord) -> Reason | None:
-    if differences := find_differences(view, target):
+    if differences := find_setting_differences(view, target):
         return SettingsDiffer(target.name, differences)
     if error := _get_preparation_error(view, target):
         return TargetUnprepared(target.name, error)

@@ -1,11 +1,12 @@
 """Bring the record up to date with what the agents report. This runs in every phase."""
 
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.history import plan_exposure, plan_history_checks
 from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
-from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord, ReplacementCause
+from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import (
     AcceptNoOps,
@@ -14,11 +15,11 @@ from ackctl.protocol.steps import (
     MarkExposed,
     MarkLogRead,
     RecordCloneTiming,
+    RecordDefect,
     RecordNotice,
     RecordShutdownGuard,
     RegisterIncarnation,
     RestartTimers,
-    ScheduleReplacement,
     UpdateHealth,
 )
 from ackctl.protocol.steps.tail import MarkLogUnread
@@ -102,7 +103,7 @@ def _plan_incarnation(instance: InstanceRecord, observation: Observation) -> Dec
     incarnation = observation.incarnation
     # A deletion that a restored store has forgotten can arrive after the recovery.
     if observation.state in (InstanceState.WIPED, InstanceState.DELETED) and not instance.is_defective:
-        yield ScheduleReplacement(instance.name, ReplacementCause.WIPED, observation.error)
+        yield RecordDefect(instance.name, DefectKind.WIPED, observation.error)
     elif observation.state is InstanceState.RUNNING and incarnation not in (
         None,
         instance.configuration.incarnation,

@@ -25,6 +25,7 @@ from ackctl.protocol.configuration import (
     Version,
     WriteMode,
 )
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.reasons import ConflictingHistories, CreationUnconfirmed, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
@@ -37,7 +38,6 @@ from ackctl.protocol.record import (
     Managed,
     Placement,
     Recovering,
-    ReplacementCause,
     RequestedReplacement,
 )
 from ackctl.protocol.recovery import serving
@@ -326,7 +326,7 @@ class _Recovery:
             )
             return replace(
                 instance,
-                detected_cause=ReplacementCause.WIPED if is_wiped else None,
+                defect=Defect(DefectKind.WIPED) if is_wiped else None,
                 may_have_unknown_clone=may_be_cloning,
             )
         has_data = member.has_data or found.configuration.incarnation is not None
@@ -357,7 +357,7 @@ class _Recovery:
             failed_donors=(order.donor.instance,) * (order.attempt - 1)
             if isinstance(order, CloneOrder)
             else (),
-            detected_cause=ReplacementCause.ERRANT if errant_set else None,
+            defect=Defect(DefectKind.ERRANT, errant_set) if errant_set else None,
             notice_sequence=max((notice.sequence for notice in found.observation.notices), default=0),
         )
 

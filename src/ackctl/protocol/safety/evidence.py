@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, WriteMode
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
@@ -13,7 +14,6 @@ from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
     ClusterRecord,
     InstanceRecord,
-    ReplacementCause,
     RestartPhase,
 )
 from ackctl.protocol.safety.invariant import Member
@@ -270,7 +270,8 @@ class ClusterEvidence:
         if (
             evidence is None
             or record.primary is None
-            or instance.detected_cause not in (ReplacementCause.ERRANT, ReplacementCause.WIPED)
+            or not instance.is_defective
+            or instance.defect_kind not in (DefectKind.ERRANT, DefectKind.WIPED)
         ):
             return False
         if record.durability.passed_barrier != record.term or record.durability.is_exposed:
@@ -291,15 +292,10 @@ class ClusterEvidence:
         return instance.member in self.active_members
 
     def is_errant_acker(self, instance: InstanceRecord) -> bool:
-        if instance.detected_cause is not ReplacementCause.LOST or not self.is_acker(instance):
+        if instance.defect is None or not self.is_acker(instance):
             return False
         observation = self.get_live_observation(instance)
         return observation is not None and bool(self.get_errant_set(observation))
-
-    def is_ack_eligible(self, instance: InstanceRecord) -> bool:
-        if not self.record.spec.cross_zone_acks or self.primary is None:
-            return True
-        return instance.placement.zone != self.primary.placement.zone
 
     def is_outpaced(self, replica: InstanceRecord) -> bool:
         """Return whether it lags only because the primary commits faster than its applier can follow."""
@@ -363,7 +359,7 @@ class ClusterEvidence:
         def is_wiped(replica: InstanceRecord) -> bool:
             observation = self.get_current_observation(replica)
             is_observed_wiped = observation is not None and observation.state is InstanceState.WIPED
-            return is_observed_wiped or replica.replacement_cause is ReplacementCause.WIPED
+            return is_observed_wiped or replica.defect_kind is DefectKind.WIPED
 
         return [
             replica

@@ -7,10 +7,10 @@ from msgspec.structs import asdict, replace
 
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle, derive_id
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.defects import Defect, DefectKind
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.record import (
-    DEFECTS,
     ClusterRecord,
     InstanceRecord,
     PartialCopy,
@@ -178,8 +178,6 @@ class ScheduleReplacement(Step, frozen=True):
     detail: str | None = None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        if self.cause in DEFECTS:
-            record = record_updates.detach_instance(record, self.instance, now)
         if self.cause is ReplacementCause.PROVISIONING_FAILED:
             record = replace(record, provisioning_failure_count=record.provisioning_failure_count + 1)
             host = record.instances[self.instance].placement.host
@@ -190,16 +188,37 @@ class ScheduleReplacement(Step, frozen=True):
         return record_updates.update_instance(record, self.instance, detected_cause=self.cause)
 
     def describe(self) -> str:
-        return f"replace {self.instance}: {self.cause.replace('_', ' ')}" + (
-            f" ({self.detail})" if self.detail else ""
-        )
+        return _describe_replacement(self.instance, self.cause, self.detail)
+
+
+class RecordDefect(Step, frozen=True):
+    instance: str
+    cause: DefectKind
+    detail: str | None = None
+    gtid_set: GtidSet = EMPTY_GTID_SET
+    may_still_ack: bool = False
+
+    @property
+    def kind(self) -> str:
+        return "schedule_replacement"
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        defect = Defect(self.cause, self.gtid_set, self.may_still_ack)
+        return record_updates.record_defect(record, self.instance, defect, now)
+
+    def describe(self) -> str:
+        return _describe_replacement(self.instance, self.cause, self.detail)
+
+
+def _describe_replacement(instance: str, cause: str, detail: str | None) -> str:
+    return f"replace {instance}: {cause.replace('_', ' ')}" + (f" ({detail})" if detail else "")
 
 
 class CancelReplacement(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.update_instance(record, self.instance, detected_cause=None)
+        return record_updates.update_instance(record, self.instance, detected_cause=None, defect=None)
 
     def describe(self) -> str:
         return f"keep {self.instance}: the cause of its replacement has ended"

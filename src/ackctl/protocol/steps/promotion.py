@@ -147,8 +147,8 @@ class Promote(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         before = record
-        if record.instances[name := self.member.instance].is_defective:
-            record = record_updates.update_instance(record, name, detected_cause=None)
+        if record.instances[name := self.member.instance].defect:
+            record = record_updates.update_instance(record, name, defect=None)
             record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
         if predecessor := _find_unfenced_predecessor(record, self.may_primary_serve):
             record = record_updates.update_instance(record, predecessor.instance, pending_fence=predecessor)

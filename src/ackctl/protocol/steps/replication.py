@@ -6,10 +6,11 @@ from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import FindMarkers
 from ackctl.protocol.observation import Notice
-from ackctl.protocol.record import CRASH_LOOP_RESTART_COUNT, ClusterRecord, GtidDifference, ReplacementCause
+from ackctl.protocol.record import CRASH_LOOP_RESTART_COUNT, ClusterRecord, GtidDifference
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps.base import Step
 
@@ -81,8 +82,8 @@ class MarkErrant(Step, frozen=True):
     errant_set: GtidSet
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = record_updates.detach_instance(record, self.instance, now)
-        record = record_updates.update_instance(record, self.instance, detected_cause=ReplacementCause.ERRANT)
+        defect = Defect(DefectKind.ERRANT, self.errant_set)
+        record = record_updates.record_defect(record, self.instance, defect, now)
         return record_updates.configure_instance(record, self.instance, errant_set=self.errant_set)
 
     def describe(self) -> str:

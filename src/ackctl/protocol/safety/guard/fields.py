@@ -109,7 +109,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "acking_started_at": STEP,  # Policy
         "isolation_count": STEP,  # Policy
         "request": STEP | COMMAND,  # Intent
-        "detected_cause": STEP,  # Rule 9
+        "detected_cause": STEP,  # Policy
+        "defect": STEP,  # Rule 9
         "is_leaving": STEP,  # Policy
         "stopped_at": STEP,  # Policy
         "retained_set": STEP,  # Policy
@@ -142,6 +143,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "is_held": STEP,  # Policy
         "restarted_incarnation": STEP,  # Rule 16
         "disposition": STEP,  # Rule 17
+        "verification": STEP,  # Rule 20
         "manifest": IMMUTABLE,
     },
     PrimaryRole: {

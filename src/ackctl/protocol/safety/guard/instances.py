@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, Lifecycle, ReplicaRole
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.record import (
     ClusterRecord,
     InstanceRecord,
-    ReplacementCause,
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
 from ackctl.protocol.safety.guard.errors import UnsafeTransitionError, require
@@ -95,13 +95,11 @@ def _check_replica(
         new.is_defective and old.configuration.errant_set <= new.configuration.errant_set
     ):
         failover = view.record.failover
-        is_only_behind = (
-            old.detected_cause is ReplacementCause.LOG_PURGED and not old.configuration.errant_set
-        )
+        is_only_behind = old.defect_kind is DefectKind.LOG_PURGED and not old.configuration.errant_set
         is_promoted = new is primary and after.primary != view.record.primary
         require(
             failover and (is_only_behind or is_promoted),
-            f"rule 9: {name} loses its defect={old.detected_cause} without a promotion",
+            f"rule 9: {name} loses its defect={old.defect_kind} without a promotion",
         )
 
 

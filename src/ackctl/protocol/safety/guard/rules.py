@@ -229,8 +229,9 @@ def _check_write_start(view: ClusterEvidence, after: ClusterRecord) -> None:
         return
     is_read_only = is_same_primary and before.primary_role and not _can_commit(before)
     primary = view.get_evidence(view.primary) if is_read_only else None
+    excluded_zone = view.primary.placement.zone if view.primary and before.spec.cross_zone_acks else None
     caught_up_count = sum(
-        view.is_ack_eligible(replica)
+        replica.placement.zone != excluded_zone
         and evidence.is_source_connected
         and primary.held_set <= evidence.applied_set
         for replica in view.get_attachable_replicas()
