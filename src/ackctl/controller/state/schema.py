@@ -157,6 +157,9 @@ class StoredController(StoredValue, frozen=True, kw_only=True):
     name: str
     address: str
     reaches_most_hosts: bool = True
+    unreachable_hosts: frozenset[str] = frozenset()
+    confirmed_hosts: frozenset[str] = frozenset()
+    """Those in another controller's `unreachable_hosts` that have reported to this one since."""
     protocol_version: int = PROTOCOL_VERSION
 
     @staticmethod
