@@ -38,7 +38,7 @@ async def try_as_root(agent, statement):
 async def start_statement(agent, statement, state):
     async with open_root_session(agent) as session:
         task = asyncio.create_task(try_as_root(agent, statement))
-        await wait_until(lambda: session.list_threads("user = 'root' AND state LIKE %s", state))
+        await wait_until(lambda: session.list_threads("user = 'ackctl_superuser' AND state LIKE %s", state))
     return task
 
 

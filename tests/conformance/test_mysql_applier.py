@@ -45,7 +45,7 @@ async def test_each_lock_is_named_with_its_holder_and_can_be_preempted(mysql_clu
             await primary.execute_as_root(statement)
             committed_at = time.monotonic()
             blocker = (await wait_for_sample(replica, lambda sample: sample.blocker)).blocker
-            assert expected in blocker and f"held by session {session_id} of user root" in blocker
+            assert expected in blocker and f"held by session {session_id} of user ackctl_superuser" in blocker
             min_lag = time.monotonic() - committed_at
             assert min_lag <= (await replica.engine.read_status()).lag_seconds <= time.monotonic() - sent_at
             assert await replica.engine.end_blocking_sessions() == 1

@@ -78,7 +78,7 @@ async def test_conditions_see_every_thread_and_its_whole_statement(cluster, monk
         assert await xa.list_running_statements(root) == {thread_id}
         assert not await root.read_value("SELECT @@global.performance_schema_show_processlist")
         assert await root.list_threads("user = 'app' AND info LIKE 'DO%?%'") == {thread_id}
-        is_stable = "user IN ('root', 'app', 'system user')"
+        is_stable = "user IN ('ackctl_superuser', 'app', 'system user')"
         rows = await root.execute("SHOW PROCESSLIST")
         assert await root.list_threads(is_stable) == {row["Id"] for row in rows if row["User"] in is_stable}
 

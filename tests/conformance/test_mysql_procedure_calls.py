@@ -36,7 +36,7 @@ async def collect_call_errors(mysql_cluster, definer, body, prefix=""):
     return {await get_result(client) for client in clients}
 
 
-@pytest.mark.parametrize("definer", ["app", "root@localhost"])
+@pytest.mark.parametrize("definer", ["app", "ackctl_superuser@localhost"])
 @pytest.mark.parametrize(
     "body",
     [
@@ -57,7 +57,7 @@ async def test_call_that_has_committed_its_clients_transaction_is_not_refused(my
     assert (1290, True) not in await collect_call_errors(mysql_cluster, "app", body, prefix)
 
 
-@pytest.mark.parametrize("definer", ["app", "root@localhost"])
+@pytest.mark.parametrize("definer", ["app", "ackctl_superuser@localhost"])
 async def test_call_of_one_transaction_keeps_its_session(mysql_cluster, definer):
     body = f"START TRANSACTION; {PAYMENT}; {PAUSE}; {AUDIT}; COMMIT"
     assert await collect_call_errors(mysql_cluster, definer, body) == {(1290, False)}

@@ -7,8 +7,8 @@ import pytest
 from ackctl.engines.mysql.formats import keyring_file
 from ackctl.engines.mysql.server.process import ServerProcess
 from tests.conformance.test_mysql_encryption import ROTATION
+from tests.support.administrator import get_error_code
 from tests.support.encryption import install_mysqld_with_shared_keyring
-from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -25,13 +25,16 @@ async def servers(mysql_cluster, mysqld_path, tmp_path):
     return servers
 
 
-@mark_known_issue("another server erases a new key from the shared file before the agent has saved it")
-async def test_crash_just_after_a_rotation_loses_no_key(servers):
+async def test_administrator_rotates_keys_only_in_a_keyring_of_the_servers_own(servers):
+    """Another server would erase the new key from the shared file before the agent has saved it."""
     for server in servers:
-        await server.engine.disconnect()
-    for server in servers:
-        await server.execute_as_root(ROTATION)
+        for statement in (ROTATION, "ALTER INSTANCE ROTATE BINLOG MASTER KEY"):
+            assert await get_error_code(server, statement) == 1227
     server = servers[0]
+    await server.restart_process()
+    await server.promote(ack_count=None)
+    await server.engine.disconnect()
+    assert await get_error_code(server, f"ALTER TABLESPACE mysql ENCRYPTION = 'Y'; {ROTATION}") is None
     key_id = await server.execute_as_root("SELECT MAX(key_id) FROM performance_schema.keyring_keys")
     await server.restart_process()
     assert ("", key_id) in keyring_file.read_entries(server.context.keyring_path)

@@ -1,12 +1,15 @@
 """A dump of all databases replaces the tables of the schema `mysql`."""
 
+import asyncio
+import subprocess
+from pathlib import Path
+
 import pytest
 
-from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from tests.support.engine_cluster import get_result, wait_until
-from tests.support.known_issues import mark_known_issue
+from tests.support.administrator import get_error_code
+from tests.support.engine_cluster import get_result
 
 pytestmark = pytest.mark.mysql
 
@@ -26,34 +29,38 @@ async def test_passwords_from_another_clusters_dump_do_not_lock_the_agent_out(se
     assert (await primary.engine.read_status()).is_read_only
 
 
-@mark_known_issue("the dump drops the table in which the applier stores its progress")
-async def test_applier_survives_a_dump_of_its_repository(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+async def test_administrator_restores_only_a_dump_that_replicates(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
-    async with primary.open_root_session() as session:
-        (table,) = await session.execute("SHOW CREATE TABLE mysql.slave_worker_info")
-        await session.execute(f"USE mysql; DROP TABLE IF EXISTS slave_worker_info; {table['Create Table']}")
-    held_set = (await primary.engine.read_status()).held_set
+    assert await primary.write_row("key")
+    objects = """
+        CREATE VIEW app.names AS SELECT name FROM app.items; CREATE PROCEDURE app.pay() DO 0;
+        CREATE TRIGGER app.fill BEFORE INSERT ON app.items FOR EACH ROW SET NEW.value = 'filled'
+    """
+    assert await get_error_code(primary, objects) is None
 
-    status = await replica.wait_for_status(
-        lambda item: item.replication_error or held_set <= item.applied_set
-    )
+    async def run_client(program, *arguments, script=None):
+        command = [Path(primary.context.mysqld_path).with_name(program), "--defaults-file=root.cnf"]
+        return await asyncio.to_thread(
+            subprocess.run,
+            [*command, "--socket=mysqld.sock", *arguments],
+            cwd=primary.context.runtime_directory,
+            input=script,
+            capture_output=True,
+        )
 
-    assert status.replication_error is None
+    async def dump_databases(*arguments):
+        result = await run_client("mysqldump", "--routines", "--events", *arguments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
 
+    default_dump = await dump_databases("--single-transaction", "--source-data=2", "--databases", "app")
+    system_dump = await dump_databases("--set-gtid-purged=OFF", "--all-databases")
+    plain_dump = await dump_databases("--set-gtid-purged=OFF", "--databases", "app")
+    assert await get_error_code(primary, "DROP DATABASE app") is None
 
-@mark_known_issue("the agent does not create its accounts again")
-async def test_dump_without_the_agents_accounts_does_not_lock_it_out(mysql_cluster):
-    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
-    await primary.execute_as_root("DELETE FROM mysql.user WHERE user = %s", ADMIN_USER)
-    await primary.engine.stop()
-    await primary.engine.start()
-
-    async def read_login_result():
-        try:
-            await primary.engine.connect()
-        except EngineError:
-            return (sample := primary.engine.read_start_sample()) and sample.error
-        return "accepted"
-
-    assert await wait_until(read_login_result) == "accepted"
+    assert b"ERROR 1227" in (await run_client("mysql", script=default_dump)).stderr
+    assert b"ERROR 1142" in (await run_client("mysql", "--force", script=system_dump)).stderr
+    assert (await run_client("mysql", script=plain_dump)).returncode == 0
+    assert (await replica.wait_until_applied(primary)).replication_error is None
+    assert await replica.execute_as_root("CALL app.pay(); SELECT name FROM app.names") == "key"

@@ -1,21 +1,14 @@
 """The planner acts on a primary's last report, which its failure has outdated."""
 
-import pytest
-
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.reasons import Blocked
 from tests.protocol.test_incomplete_replicas import FAILOVER, REPLICA_NAMES, create_report, run_planner
 from tests.support.guard_refusals import NOW, create_state
-from tests.support.known_issues import mark_known_issue
-
-UNREPORTED = mark_known_issue("only the lost primary has evidence of the import")
 
 
-@pytest.mark.parametrize("is_import_reported", [True, pytest.param(False, marks=UNREPORTED)])
-def test_failover_blocks_after_an_import(is_import_reported):
+def test_failover_blocks_after_an_import_by_the_superuser():
     reports = dict.fromkeys(("db-1", *REPLICA_NAMES), create_report("new-db-1:1-9"))
-    if is_import_reported:
-        reports["db-1"] = create_report("new-db-1:1-9,dump:1-50", "dump:1-50")
+    reports["db-1"] = create_report("new-db-1:1-9,dump:1-50", "dump:1-50")
     record = run_planner(*create_state([], reports), NOW).record
     progress = run_planner(*create_state([lambda _: record, *FAILOVER], reports | {"db-1": None}), NOW + 20)
     assert progress.record.primary.instance == "db-1" and isinstance(progress.outcome, Blocked)

@@ -182,7 +182,7 @@ def release_and_import_cluster(fleet):
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         for instance in instances:
             (link := Path(directory, instance.host)).symlink_to(instance.runtime_directory)
-            text = (link / "root.cnf").read_text().replace(str(instance.runtime_directory), str(link))
+            text = (link / "superuser.cnf").read_text().replace(str(instance.runtime_directory), str(link))
             write_private_file(link / "login.cnf", text)
         fleet.run_command(
             "adopt",

@@ -24,18 +24,19 @@ SCHEMA_CHANGES = (
 
 def occupy_connections(scenario, cleanup):
     ((client_count,),) = scenario.run_as_root(
-        scenario.primary, "SELECT COUNT(*) FROM information_schema.processlist WHERE user IN ('app', 'root')"
+        scenario.primary,
+        "SELECT COUNT(*) FROM information_schema.processlist WHERE user IN ('app', 'ackctl_superuser')",
     )
     for _ in range(MAX_CONNECTIONS - FREE_CONNECTION_COUNT - client_count):
         cleanup.enter_context(ClientConnection(scenario, scenario.primary))
 
 
 def run_table_checksum(scenario):
-    """`--no-version-check` prevents a request to Percona. The root account cannot connect to replicas."""
+    """`--no-version-check` prevents a request to Percona. The superuser cannot connect to replicas."""
     primary = MysqlJobs(scenario.fleet, scenario.fleet.get_instance(scenario.primary))
     options = "--no-version-check --recursion-method=none --no-check-binlog-format --chunk-size-limit=0"
     tables = ("--databases=app", f"--tables={','.join(LOAD_TABLES)}")
-    asyncio.run(primary.run_program("pt-table-checksum", *options.split(), *tables))
+    asyncio.run(primary.run_program("pt-table-checksum", *options.split(), *tables, is_superuser=True))
 
 
 @pytest.mark.mysql

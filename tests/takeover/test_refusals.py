@@ -36,6 +36,7 @@ def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_serve
     primary.execute(
         "CREATE ROLE operations; GRANT CONNECTION_ADMIN ON *.* TO operations; GRANT operations TO app; "
         "CREATE USER dba; GRANT SUPER ON *.* TO dba; CREATE USER cdc; GRANT REPLICATION SLAVE ON *.* TO cdc; "
+        "CREATE USER loader, backup; GRANT INSERT ON `my%`.* TO loader; GRANT RELOAD ON *.* TO backup; "
         "CREATE TABLE app.legacy (id INT) ENGINE = MyISAM"
     )
     errant_replica.execute("INSERT INTO app.writes VALUES (-1)")
@@ -61,6 +62,11 @@ def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_serve
         }
         assert ("blocker", "errant_gtids", "host-2") not in read_findings(result)
         assert "app@% has CONNECTION_ADMIN" in result.stdout
+        assert (
+            "loader@% has write access to mysql.*" in result.stdout and "backup@% has RELOAD" in result.stdout
+        )
+        for confirmed_account in ("dba@%", "root@localhost"):
+            assert f"{confirmed_account} can bypass the gate or the log" in result.stdout
         assert "dba@% has" not in result.stdout
 
         result = run_adopt(fleet, members)
@@ -68,7 +74,7 @@ def test_report_names_each_unsafe_finding_and_changes_nothing(fleet, start_serve
         assert "dba@% has SUPER" in result.stdout
         assert "nothing was changed" in result.stderr
 
-        primary.execute("DROP TABLE app.legacy; REVOKE operations FROM app; DROP USER dba")
+        primary.execute("DROP TABLE app.legacy; REVOKE operations FROM app; DROP USER dba, loader, backup")
         wait_until(
             lambda: not replica.execute("SELECT 1 FROM mysql.user WHERE user = 'dba'"), "DROP USER", TIMEOUT
         )
@@ -155,6 +161,7 @@ def test_setups_that_would_refuse_clients_or_stop_an_applier_block_the_adoption(
     assert {finding[1:] for finding in read_findings(result) if finding[0] == "blocker"} == {
         ("tls", "host-1"),
         ("applier_account", "host-2"),
+        ("gate_bypass", "host-2"),
         ("host", "host-3"),
     }
     assert "MySQL did not generate" in result.stdout

@@ -8,7 +8,12 @@ import time
 import uuid
 from pathlib import Path
 
-from ackctl.engines.mysql.connection.sessions import ROOT_OPTION_FILE_NAME, SOCKET_NAME, connect_as_superuser
+from ackctl.engines.mysql.connection.sessions import (
+    ROOT_OPTION_FILE_NAME,
+    SOCKET_NAME,
+    SUPERUSER_OPTION_FILE_NAME,
+    connect_as_superuser,
+)
 from ackctl.lab.errors import LabError
 from ackctl.lab.fleet import LocalFleet
 from ackctl.lab.load.mysql_session import connect_mysql, execute_statements
@@ -59,12 +64,13 @@ class MysqlJobs:
                 "BIT_XOR(CRC32(CONCAT_WS(',', key_index, write_id, balance))) FROM ackctl_account",
             )
 
-    async def run_program(self, program: str, *arguments: str) -> None:
-        """Run a client program, from mysqld's directory or PATH, as the instance's root account."""
+    async def run_program(self, program: str, *arguments: str, is_superuser: bool = False) -> None:
+        """Run a client program, from mysqld's directory or PATH, with root.cnf or superuser.cnf."""
+        option_file_name = SUPERUSER_OPTION_FILE_NAME if is_superuser else ROOT_OPTION_FILE_NAME
         mysqld_directory = Path(self._fleet.layout.mysqld_path or "").parent
         process = await asyncio.create_subprocess_exec(
             program,
-            f"--defaults-file={self._instance.runtime_directory / ROOT_OPTION_FILE_NAME}",
+            f"--defaults-file={self._instance.runtime_directory / option_file_name}",
             f"--socket={SOCKET_NAME}",  # The absolute path can exceed the 107 bytes of a socket address.
             *arguments,
             cwd=self._instance.runtime_directory,

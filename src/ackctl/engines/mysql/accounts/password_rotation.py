@@ -15,8 +15,10 @@ from ackctl.engines.mysql.connection import secret_file
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
     CLONE_USER,
+    DBA_USER,
     IS_OWN_USER,
     ROOT_USER,
+    SUPERUSER,
     derive_password,
 )
 from ackctl.engines.mysql.connection.password_hash import format_identification, matches_hash
@@ -44,7 +46,8 @@ LOG_ROTATION_STATEMENT = "FLUSH LOCAL BINARY LOGS"
 _OUTDATED_ACCOUNT_QUERY = f"""
     SELECT user AS user, host AS host, HEX(authentication_string) AS hash,
         HEX(COALESCE(user_attributes ->> '$.additional_password', '')) AS secondary_hash FROM mysql.user
-        WHERE ({IS_OWN_USER} OR (user, host) = ('{ROOT_USER}', 'localhost')) AND authentication_string != ''
+        WHERE ({IS_OWN_USER} OR (user IN {(ROOT_USER, DBA_USER, SUPERUSER)} AND host = 'localhost'))
+        AND authentication_string != ''
         AND NOT user_attributes ->> '$.metadata.ackctl_secrets' <=> %s
 """
 _ADMIN_HASH_QUERY = (
@@ -61,7 +64,7 @@ def _get_label(secrets: tuple[str, ...]) -> str:
     return hashlib.sha256(f"label/{sorted(secrets)}".encode()).hexdigest()[:16]
 
 
-def _is_derived_hash(context: InstanceContext, user: str, hexadecimal_hash: str) -> bool:
+def is_derived_hash(context: InstanceContext, user: str, hexadecimal_hash: str) -> bool:
     return any(
         matches_hash(derive_password(context, user, secret), bytes.fromhex(hexadecimal_hash))
         for secret in secret_file.read_secrets(context).list_candidates()
@@ -125,7 +128,7 @@ class PasswordUpdater:
         async with serial_session.acquire() as session:
             stored_hash = await session.read_value(_ADMIN_HASH_QUERY)
         if stored_hash and stored_hash != self._examined_hash:
-            if not await asyncio.to_thread(_is_derived_hash, self._context, ADMIN_USER, stored_hash):
+            if not await asyncio.to_thread(is_derived_hash, self._context, ADMIN_USER, stored_hash):
                 self.has_foreign_passwords, self._updated_secrets = True, None
             self._examined_hash = stored_hash
         return []
@@ -199,14 +202,19 @@ def _is_receiving(channel: Row | None) -> bool:
     return channel is not None and " event" in channel["Replica_IO_State"]
 
 
+async def would_block_account_statement(session: Session, context: InstanceContext) -> bool:
+    """Return whether a batch, a backup or a long transaction of the applier is running."""
+    return bool(
+        context.unsynced_marker_path.exists()
+        or await list_backup_lock_holders(session)
+        or await session.read_value(_LONG_TRANSACTION_QUERY)
+    )
+
+
 async def _update_server(session: Session, context: InstanceContext, secrets: secret_file.SecretFile) -> bool:
     """Return False, with no change, if a statement would wait for a backup or for the applier."""
     if accounts := await _list_outdated_accounts(session, context, secrets):
-        if (
-            context.unsynced_marker_path.exists()
-            or await list_backup_lock_holders(session)
-            or await session.read_value(_LONG_TRANSACTION_QUERY)
-        ):
+        if await would_block_account_statement(session, context):
             return False
         async with open_local_writer(session) as writer:
             for account in accounts:
@@ -229,7 +237,7 @@ async def _list_outdated_accounts(
     accounts = await session.execute(_OUTDATED_ACCOUNT_QUERY, _get_label(secrets.accepted))
 
     def is_derived(stored_hash: str) -> bool:
-        return _is_derived_hash(context, ROOT_USER, stored_hash)
+        return is_derived_hash(context, ROOT_USER, stored_hash)
 
     def select_accounts() -> list[Row]:
         rows: list[Row] = [

@@ -119,6 +119,14 @@ def create_report(changed_options: Mapping[str, str | None], variables: Mapping[
     )
 
 
+def _invert_baseline(report: SettingsReport, name: str) -> SettingsReport:
+    """Report the switch `name` only if it is OFF. Agents with either default then agree, as in an upgrade."""
+    values = dict(report.values)
+    if values.pop(name, None) is None:
+        values[name] = "OFF"
+    return replace(report, values=values)
+
+
 class SettingsReader:
     """Valid for one run of the server, and for the declared settings of `context`."""
 
@@ -131,6 +139,7 @@ class SettingsReader:
         self._uses_default_foreign_keys = not any(
             name.endswith(files.NATIVE_FOREIGN_KEYS) for name in self._declared_options
         )
+        self._trusts_by_default = not files.is_option_declared(context, files.TRUSTED_CREATORS_OPTION)
         self._report = SettingsReport()
         self._first_variables: Mapping[str, str] = {}
         self._expiry = 0.0
@@ -150,8 +159,11 @@ class SettingsReader:
             if self._uses_default_foreign_keys and files.NATIVE_FOREIGN_KEYS in variables:
                 # A server that its former service started lacks this default.
                 changed_options[files.NATIVE_FOREIGN_KEYS] = "ON"
+            report = create_report(changed_options, {**variables, **user_variables})
+            if self._trusts_by_default:
+                report = _invert_baseline(report, files.TRUSTED_CREATORS_OPTION)
             self._report = replace(
-                create_report(changed_options, {**variables, **user_variables}),
+                report,
                 overridden_names=self._find_overridden_names(variables),
             )
             self._expiry = time.monotonic() + REFRESH_INTERVAL

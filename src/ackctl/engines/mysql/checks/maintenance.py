@@ -11,6 +11,7 @@ import msgspec
 
 from ackctl.config.spec import EngineSettings, MysqlSettings
 from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.accounts.administrator import AdministratorAccounts, permit_trigger_creation
 from ackctl.engines.mysql.accounts.password_rotation import PasswordUpdater
 from ackctl.engines.mysql.checks.effective_settings import SettingsReader
 from ackctl.engines.mysql.checks.failed_spills import FailedSpillGuard
@@ -92,6 +93,12 @@ class Maintenance:
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
             await donor.ensure_relay_privilege(session)
+            await permit_trigger_creation(session, self._context)
+        accounts = AdministratorAccounts(
+            self._context, self._connector, control, self.keyring_monitor.has_shared_keyring
+        )
+        # A new server's root is restricted before its first status.
+        await accounts.reconcile_accounts(self._session)
         # This precedes the first start of the applier. The periodic task reports a failure.
         with contextlib.suppress(StatementError):
             await self._filter_error_log()
@@ -115,6 +122,7 @@ class Maintenance:
                 ("renumbered_rows", self._renumbering_check.examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
+                ("accounts", lambda: accounts.reconcile_accounts(dictionary)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),

@@ -1,5 +1,6 @@
 """The option files, SQL scripts and certificate in an instance's runtime directory."""
 
+import contextlib
 import os
 import re
 import uuid
@@ -33,6 +34,7 @@ from ackctl.engines.mysql.connection.credentials import (
     IS_REPLICA_USER,
     MARKER_USER,
     ROOT_USER,
+    SUPERUSER,
     derive_certificate,
     derive_password,
     get_instance_number,
@@ -42,6 +44,7 @@ from ackctl.engines.mysql.connection.sessions import (
     ROOT_OPTION_FILE_NAME,
     SOCKET_NAME,
     SUPERUSER_OPTION_FILE_NAME,
+    read_login,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
@@ -59,7 +62,11 @@ NATIVE_FOREIGN_KEYS = "innodb_native_foreign_keys"
 FOREIGN_KEY_VERIFICATION_VIEW = "ackctl.foreign_keys_verified"
 """Its existence states that the copies have no such difference."""
 
+TRUSTED_CREATORS_OPTION = "log_bin_trust_function_creators"
+"""With OFF, a trigger or function needs SUPER. That protects only a log in the format STATEMENT."""
+
 DEFAULT_OPTIONS = {
+    TRUSTED_CREATORS_OPTION: "ON",
     f"loose_{NATIVE_FOREIGN_KEYS}": "ON",
     # Workers commit in order, so their number bounds how many transactions share an fsync.
     "replica_parallel_workers": "64",
@@ -193,6 +200,10 @@ def get_user_options(context: InstanceContext) -> dict[str, str]:
     return remove_refused_values(imported_server.add_own_options(options) if imported_server else options)
 
 
+def is_option_declared(context: InstanceContext, name: str) -> bool:
+    return not get_user_options(context).keys().isdisjoint((name, f"loose_{name}"))
+
+
 def get_server_options(context: InstanceContext) -> dict[str, str]:
     """Return the user's options, with those that only this imported server has."""
     imported_server = load_imported_server(context.runtime_directory)
@@ -219,13 +230,28 @@ def write_credential_files(context: InstanceContext) -> None:
     certificate, key = derive_certificate(context)
     write_private_file(directory / CERTIFICATE_NAME, certificate)
     write_private_file(directory / KEY_NAME, key)
-    root_options = {
-        "user": ROOT_USER,
-        "password": derive_password(context, ROOT_USER),
-        "socket": directory / SOCKET_NAME,
-    }
-    write_option_file(directory / ROOT_OPTION_FILE_NAME, "client", root_options)
-    write_option_file(directory / SUPERUSER_OPTION_FILE_NAME, "client", root_options)
+    _write_login_files(context, _read_login_user(directory / ROOT_OPTION_FILE_NAME) or ROOT_USER)
+
+
+def _read_login_user(path: Path) -> str | None:
+    """A power loss can leave the file empty."""
+    with contextlib.suppress(OSError):
+        return read_login(path)[0]
+    return None
+
+
+def _write_login_files(context: InstanceContext, administrator: str) -> None:
+    directory = context.runtime_directory.absolute()
+    for name, user in ((SUPERUSER_OPTION_FILE_NAME, SUPERUSER), (ROOT_OPTION_FILE_NAME, administrator)):
+        login = {"user": user, "password": derive_password(context, user), "socket": directory / SOCKET_NAME}
+        write_option_file(directory / name, "client", login)
+
+
+def ensure_login_files(context: InstanceContext, administrator: str) -> None:
+    """Make `administrator` the user of root.cnf."""
+    names = (ROOT_OPTION_FILE_NAME, SUPERUSER_OPTION_FILE_NAME)
+    if [_read_login_user(context.runtime_directory / name) for name in names] != [administrator, SUPERUSER]:
+        _write_login_files(context, administrator)
 
 
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
@@ -401,6 +427,11 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
     statements = [
         f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
+        f"CREATE USER {SUPERUSER}@localhost {format_identification(derive_password(context, SUPERUSER))} "
+        f"{UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER",
+        f"GRANT ALL ON *.* TO {SUPERUSER}@localhost WITH GRANT OPTION",
+        f"GRANT PROXY ON ''@'' TO {SUPERUSER}@localhost WITH GRANT OPTION",
+        f"REVOKE PROXY ON ''@'' FROM {ROOT_USER}@localhost",
         *list_account_statements(context),
     ]
     if is_first_copy and is_option_enabled(get_user_options(context), "default_table_encryption"):
@@ -409,7 +440,7 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     if is_first_copy:
         statements += [
             *MARKER_TABLE_STATEMENTS,
-            f"CREATE VIEW {FOREIGN_KEY_VERIFICATION_VIEW} AS SELECT 1",
+            f"CREATE SQL SECURITY INVOKER VIEW {FOREIGN_KEY_VERIFICATION_VIEW} AS SELECT 1",
             f"INSERT INTO mysql.gtid_executed VALUES ('{uuid.uuid4()}', 1, 1, '')",
         ]
     script = "".join(f"{statement};\n" for statement in statements)

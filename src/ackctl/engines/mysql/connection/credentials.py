@@ -7,6 +7,9 @@ from ackctl.engines.mysql.connection.secret_file import read_secrets
 from ackctl.transport.certificates import derive_pinned_certificates
 
 ROOT_USER = "root"
+DBA_USER = "ackctl_dba"
+"""The account of root.cnf on a server whose root has an operator's password."""
+SUPERUSER = "ackctl_superuser"
 ADMIN_USER = "ackctl_admin"
 MARKER_USER = "ackctl_marker"
 CLONE_USER = "ackctl_clone"

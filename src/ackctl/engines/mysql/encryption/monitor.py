@@ -76,6 +76,11 @@ class KeyringMonitor:
         self._saved_identity = identity
         return []
 
+    async def has_shared_keyring(self) -> bool:
+        if not self._is_inspected:
+            await self._inspect_component()
+        return self.uses_installed_keyring
+
     async def _inspect_component(self) -> None:
         async with self._session.acquire() as session:
             status = {row["name"]: row["value"] for row in await session.execute(_STATUS_QUERY)}

@@ -76,7 +76,7 @@ async def _create_accounts(writer: StatementWriter, context: InstanceContext, us
     for user in users:
         await add_second_password(writer, context, user)
     # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
-    await writer.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO {names}", *users)
+    await writer.execute(f"GRANT REPLICATION SLAVE, CONNECTION_ADMIN, SYSTEM_USER ON *.* TO {names}", *users)
 
 
 async def create_locked_accounts(session: Session, context: InstanceContext, users: Set[str]) -> None:

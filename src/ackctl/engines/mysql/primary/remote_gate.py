@@ -24,7 +24,7 @@ async def ensure_fence_account(session: Session, context: InstanceContext) -> No
     await session.execute(
         f"CREATE USER IF NOT EXISTS {FENCE_USER} {identification} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
         "PASSWORD EXPIRE NEVER; "
-        f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN ON *.* TO {FENCE_USER}"
+        f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN, SYSTEM_USER ON *.* TO {FENCE_USER}"
     )
     await add_second_password(session, context, FENCE_USER)
 

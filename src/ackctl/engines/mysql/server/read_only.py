@@ -84,7 +84,7 @@ async def remove_statement_channel(session: Session) -> None:
 
 def _encrypt_statement(statement: str, key: str) -> str:
     """Every account can read init_replica, and logs quote it. The key is the channel's password."""
-    if statement.startswith("CREATE ROLE"):
+    if statement.startswith(("CREATE ROLE", "CREATE DEFINER")):
         return statement  # It cannot be prepared, and has no password.
     vector, padder = secrets.token_bytes(16), PKCS7(128).padder()
     encryptor = Cipher(algorithms.AES(key.encode()), modes.CBC(vector)).encryptor()

@@ -8,17 +8,17 @@ from ackctl.config.mysql_options import (
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
 )
+from ackctl.engines.mysql.accounts.privileges import BYPASS_PRIVILEGES, GRANT_TABLE_ACCESS
 from ackctl.engines.mysql.checks.effective_settings import select_visible_values
+from ackctl.engines.mysql.connection.credentials import SUPERUSER
 from ackctl.engines.mysql.takeover import options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 from ackctl.engines.mysql.takeover.options import has_own_certificate
 from ackctl.engines.mysql.takeover.report import Finding, Severity
 from ackctl.protocol.settings import describe_value_differences
 
-GATE_PRIVILEGES = frozenset(
-    {"SUPER", "CONNECTION_ADMIN", "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN"}
-)
-"""The first two pass offline_mode, and all but CONNECTION_ADMIN can set sql_log_bin=OFF."""
+_CONFIRMED_PRIVILEGES = BYPASS_PRIVILEGES | {GRANT_TABLE_ACCESS, "SYSTEM_USER"}
+"""An account with one of these needs the operator's confirmation. With the last, it can alter the others."""
 WRITE_PRIVILEGES = frozenset({"INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER", "EXECUTE"})
 REPLICATION_PRIVILEGE = "REPLICATION SLAVE"
 
@@ -156,12 +156,22 @@ def _check_accounts(
         entry.account == facts.login and {"SUPER", "GRANT OPTION"} <= entry.privileges
         for entry in facts.accounts
     ):
-        yield "blocker", "login", f"{facts.login} lacks ALL ON *.* WITH GRANT OPTION; use another login file"
-    exempt_names = {str(facts.login), "root@localhost", *admin_accounts}
+        yield (
+            "blocker",
+            "login",
+            f"{facts.login} lacks ALL ON *.* WITH GRANT OPTION; use another login, such as run/superuser.cnf",
+        )
+    # The operator has named the login. ackctl replaces the password of a released cluster's superuser.
+    confirmed_names = {str(facts.login), f"{SUPERUSER}@localhost", *admin_accounts}
     for entry in facts.accounts:
-        if (privileges := entry.privileges & GATE_PRIVILEGES) and str(entry.account) not in exempt_names:
+        if not (privileges := sorted(entry.privileges & _CONFIRMED_PRIVILEGES)):
+            continue
+        if str(entry.account) in confirmed_names:
+            message = f"{entry.account} can bypass the gate or the log; use run/root.cnf for routine work"
+            yield "warning", "admin_account", message
+        else:
             message = (
-                f"{entry.account} has {', '.join(sorted(privileges))}, so it bypasses the gate or the log; "
+                f"{entry.account} has {', '.join(privileges)}, so it can bypass the gate or the log; "
                 f"revoke that, or pass --admin-account {entry.account} if no application uses it"
             )
             yield "blocker", "gate_bypass", message

@@ -13,6 +13,7 @@ from cryptography import x509
 
 from ackctl.config.mysql_options import normalize_option_name
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.accounts.privileges import GRANT_TABLE_ACCESS, read_grants
 from ackctl.engines.mysql.checks.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
 from ackctl.engines.mysql.configuration.imported import Account, find_server_process
@@ -182,6 +183,8 @@ async def _read_accounts(session: Session) -> tuple[AccountFacts, ...]:
     privileges, roles = defaultdict(set), defaultdict(set)
     for row in grants:
         privileges[row["grantee"]].add(row["privilege"])
+    for (user, host), names in (await read_grants(session)).bypass_privileges.items():
+        privileges[f"'{user}'@'{host}'"] |= names & {GRANT_TABLE_ACCESS}
     for row in edges:
         roles[f"'{row['to_user']}'@'{row['to_host']}'"].add(f"'{row['from_user']}'@'{row['from_host']}'")
     role_list = re.sub(r"['`\s]", "", await session.read_value("SELECT @@global.mandatory_roles"))

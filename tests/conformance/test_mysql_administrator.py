@@ -1,0 +1,243 @@
+"""root.cnf manages schemas, data and accounts, and can neither bypass the log nor gain that ability."""
+
+import asyncio
+
+import pytest
+
+from ackctl.engines.mysql.connection.sessions import (
+    MySQLError,
+    StatementError,
+    connect_as_root,
+    read_login,
+)
+from tests.support.administrator import get_error_code, open_administrator_session
+from tests.support.engine_cluster import wait_until
+
+pytestmark = pytest.mark.mysql
+
+DENIAL_CODES = {1044, 1045, 1142, 1227, 1698, 3630, 3836, 4006}
+BYPASSES = [
+    "SET sql_log_bin = 0",
+    "SET binlog_format = STATEMENT",
+    "SET gtid_next = '11111111-1111-1111-1111-111111111111:1'",
+    "SET GLOBAL gtid_purged = '+11111111-1111-1111-1111-111111111111:1'",
+    "SET GLOBAL rpl_semi_sync_source_enabled = OFF",
+    "SET GLOBAL super_read_only = OFF",
+    "SET PERSIST_ONLY sync_binlog = 0",
+    "STOP REPLICA",
+    "RESET REPLICA",
+    "RESET BINARY LOGS AND GTIDS",
+    "PURGE BINARY LOGS BEFORE NOW()",
+    "CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (app)",
+    "BINLOG 'AA=='",
+    "ALTER INSTANCE DISABLE INNODB REDO_LOG",
+    "UNINSTALL PLUGIN rpl_semi_sync_source",
+    "SELECT 1 INTO OUTFILE 'file'",
+    "SHUTDOWN",
+    "DELETE FROM mysql.gtid_executed",
+    "DROP TABLE IF EXISTS mysql.slave_worker_info",
+    "UPDATE performance_schema.setup_consumers SET enabled = 'NO'",
+    "DROP DATABASE ackctl",
+    "ALTER DATABASE ackctl READ ONLY = 1",
+    "CREATE TABLE app.child (id BIGINT UNSIGNED, FOREIGN KEY (id) REFERENCES ackctl.markers (id))",
+]
+ESCALATIONS = [
+    "GRANT SESSION_VARIABLES_ADMIN ON *.* TO root@localhost",
+    "GRANT SUPER ON *.* TO app",
+    "GRANT ALL ON *.* TO app",
+    "GRANT INSERT ON mysql.* TO app",
+    "GRANT INSERT ON mysql.user TO app",
+    "GRANT INSERT ON *.* TO app AS ackctl_superuser@localhost",
+    "GRANT PROXY ON ackctl_superuser@localhost TO app",
+    "INSERT INTO mysql.global_grants VALUES ('root', 'localhost', 'SYSTEM_USER', 'N')",
+    "RENAME TABLE mysql.user TO app.user",
+    "CREATE DEFINER = ackctl_superuser@localhost PROCEDURE app.p() SET sql_log_bin = 0",
+    "CREATE USER ackctl_fence@''; CREATE DEFINER = ackctl_fence@'' PROCEDURE app.p() SET sql_log_bin = 0",
+    "CREATE PROCEDURE app.unlogged() SET sql_log_bin = 0; CALL app.unlogged()",
+    "DROP PROCEDURE ackctl.kill_session",
+    "DROP ROLE ackctl_gate",
+    *(
+        statement.format(account)
+        for account in (
+            *(f"ackctl_{name}@localhost" for name in ("admin", "clone", "marker", "superuser")),
+            *(
+                "ackctl_clone",
+                "ackctl_fence",
+                "ackctl_replica_2",
+                "backup",
+                "operators",
+                "operator",
+                "loader",
+            ),
+        )
+        for statement in ("ALTER USER {} IDENTIFIED BY 'known'", "GRANT {} TO root@localhost", "DROP USER {}")
+    ),
+]
+PRIVILEGED_ACCOUNTS = """
+    CREATE USER backup, operator, loader; CREATE ROLE operators;
+    GRANT CONNECTION_ADMIN ON *.* TO backup; GRANT INSERT ON *.* TO loader;
+    GRANT SESSION_VARIABLES_ADMIN ON *.* TO operators; GRANT operators TO operator
+"""
+ADMINISTRATION = [
+    "CREATE DATABASE shop; USE shop; CREATE TABLE orders (id INT PRIMARY KEY)",
+    "ALTER TABLE shop.orders ADD total INT",
+    "CREATE TRIGGER shop.fill BEFORE INSERT ON shop.orders FOR EACH ROW SET NEW.total = 7",
+    "CREATE FUNCTION shop.draw() RETURNS DOUBLE RETURN RAND()",
+    "CREATE DEFINER = root@localhost VIEW shop.totals AS SELECT total FROM shop.orders",
+    "CREATE EVENT shop.daily ON SCHEDULE EVERY 1 DAY DISABLE DO DO 0",
+    "INSERT INTO shop.orders (id) VALUES (1)",
+    "CREATE USER clerk IDENTIFIED BY 'first'; CREATE ROLE clerks; GRANT ALL ON shop.* TO clerks",
+    "GRANT clerks TO clerk; ALTER USER clerk IDENTIFIED BY 'second' RETAIN CURRENT PASSWORD",
+    "CREATE USER capture; GRANT SELECT, UPDATE, PROCESS, REPLICATION SLAVE, BACKUP_ADMIN ON *.* TO capture",
+    "DROP USER capture; FLUSH PRIVILEGES",
+    "LOCK INSTANCE FOR BACKUP; SELECT * FROM performance_schema.log_status; UNLOCK INSTANCE",
+    "FLUSH LOCAL TABLES WITH READ LOCK; SHOW BINARY LOG STATUS; UNLOCK TABLES; XA RECOVER",
+]
+UNRESTRICTED_ROOT = """
+    SET sql_log_bin = 0; GRANT ALL ON *.* TO root@localhost WITH GRANT OPTION;
+    SET GLOBAL partial_revokes = OFF, GLOBAL log_bin_trust_function_creators = OFF;
+    DROP PROCEDURE ackctl.kill_session; DROP PROCEDURE ackctl.kill_query; DROP USER ackctl_superuser@localhost
+"""
+"""The accounts of a server that release 0.5.0 has initialized."""
+
+
+async def list_account_warnings(instance):
+    return [
+        item.message for item in (await instance.engine.read_status()).warnings if item.kind == "accounts"
+    ]
+
+
+async def remove_restriction(instance):
+    """Leave the engine disconnected, as between two releases of the agent."""
+    await instance.engine.disconnect()
+    async with instance.open_root_session() as session:
+        was_read_only = await session.read_value("SELECT @@global.super_read_only")
+        await session.execute(f"SET GLOBAL super_read_only = OFF; {UNRESTRICTED_ROOT}")
+        await session.execute("SET GLOBAL super_read_only = %s", was_read_only)
+    (instance.context.runtime_directory / "superuser.cnf").unlink()
+
+
+async def test_administrator_manages_the_cluster_and_cannot_bypass_the_log(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(PRIVILEGED_ACCOUNTS)
+    await primary.engine.connect()
+
+    codes = {statement: await get_error_code(primary, statement) for statement in BYPASSES + ESCALATIONS}
+    assert {statement: code for statement, code in codes.items() if code not in DENIAL_CODES} == {}
+    codes = {statement: await get_error_code(primary, statement) for statement in ADMINISTRATION}
+    assert {statement: code for statement, code in codes.items() if code} == {}
+    await replica.wait_until_applied(primary)
+    assert await replica.execute_as_root("SELECT total FROM shop.totals") == 7
+    assert await list_account_warnings(primary) == await list_account_warnings(replica) == []
+
+    await primary.engine.set_gate(is_open=False)
+    with pytest.raises(MySQLError, match="offline mode"):
+        await connect_as_root(primary.context.runtime_directory)
+    assert await primary.execute_as_root("SET sql_log_bin = 0; SELECT @@global.offline_mode")
+
+
+async def test_administrator_ends_only_the_sessions_of_clients(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    query = "SELECT MIN(id) FROM information_schema.processlist WHERE user = 'ackctl_admin'"
+    assert await get_error_code(primary, f"CALL ackctl.kill_session(({query}))") == 1095
+    await primary.execute_as_root("GRANT EXECUTE ON *.* TO app")
+    async with primary.open_app_session() as session:
+        session_id = await session.read_value("SELECT CONNECTION_ID()")
+        with pytest.raises(StatementError, match="1227"):
+            await session.execute("CALL ackctl.kill_session(%s)", session_id)
+        sleep = primary.start_task(session.read_value("SELECT SLEEP(600)"))
+        query = "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'"
+        await wait_until(lambda: primary.execute_as_root(query))
+        assert await get_error_code(primary, f"CALL ackctl.kill_query({session_id})") is None
+        assert await sleep == 1
+        assert await get_error_code(primary, f"CALL ackctl.kill_session({session_id})") is None
+        with pytest.raises(StatementError):
+            await session.execute("DO 0")
+
+
+async def test_existing_servers_are_restricted_while_the_objects_of_root_run(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    for instance in (primary, replica):
+        await remove_restriction(instance)
+    setup = """
+        USE app; CREATE TABLE audit (id SERIAL); CREATE PROCEDURE unlogged() SET sql_log_bin = 0;
+        CREATE TRIGGER audit_items AFTER INSERT ON items FOR EACH ROW INSERT INTO audit VALUES ()
+    """
+    assert await get_error_code(primary, f"{setup}; CALL unlogged()") is None
+    outcomes, is_upgraded = [], asyncio.Event()
+
+    async def write_rows():
+        while not is_upgraded.is_set():
+            outcomes.append(await primary.write_row(f"key-{len(outcomes)}"))
+
+    writer = primary.start_task(write_rows())
+    for instance in (replica, primary):
+        await instance.engine.connect()
+    is_upgraded.set()
+    await writer
+
+    assert set(outcomes) == {True}
+    status = await replica.wait_until_applied(primary)
+    assert status.held_set == (await primary.engine.read_status()).held_set
+    assert await replica.execute_as_root("SELECT COUNT(*) FROM app.audit") == len(outcomes)
+    assert await get_error_code(primary, "CALL app.unlogged()") == 1227
+    assert await get_error_code(primary, "DELETE FROM mysql.db") == 1142
+    assert await get_error_code(primary, "DROP PROCEDURE app.unlogged; DROP TRIGGER app.audit_items") is None
+    assert await get_error_code(primary, ";".join(ADMINISTRATION[:4])) is None
+    await replica.wait_until_applied(primary)
+    await replica.restart_process()
+    await replica.engine.set_gate(is_open=True)
+    for instance in (primary, replica):
+        assert await instance.execute_as_root("SELECT CURRENT_USER()") == "ackctl_superuser@localhost"
+        assert await get_error_code(instance, "SET sql_log_bin = 0") == 1227
+        assert await instance.execute_as_root("SELECT @@global.partial_revokes")
+        assert await list_account_warnings(instance) == []
+
+
+@pytest.mark.parametrize("pattern", ["shop%", "shop\\_1", "shop__"])
+async def test_wildcard_grant_keeps_its_meaning_until_it_is_replaced(mysql_cluster, pattern):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await remove_restriction(primary)
+    await primary.execute_as_root(
+        f"CREATE DATABASE shop_1; CREATE TABLE shop_1.orders (id SERIAL); GRANT ALL ON `{pattern}`.* TO app"
+    )
+    await primary.engine.connect()
+
+    (warning,) = await wait_until(lambda: list_account_warnings(primary))
+    assert f"app@% on {pattern}" in warning
+    assert await get_error_code(primary, "SET sql_log_bin = 0") == 1227
+    async with primary.open_app_session() as session:
+        await session.execute("INSERT INTO shop_1.orders VALUES ()")
+        replacement = f"GRANT ALL ON shop_1.* TO app; REVOKE ALL ON `{pattern}`.* FROM app"
+        assert await get_error_code(primary, replacement) is None
+        await wait_until(lambda: list_account_warnings(primary), lambda warnings: not warnings)
+        await session.execute("INSERT INTO shop_1.orders VALUES ()")
+    assert await get_error_code(primary, "DELETE FROM mysql.db") == 1142
+
+
+@pytest.mark.parametrize("lock", ["LOCK INSTANCE FOR BACKUP", "FLUSH TABLES WITH READ LOCK"])
+async def test_restriction_waits_for_a_backup_without_blocking_the_agent(mysql_cluster, lock):
+    _, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await remove_restriction(replica)
+    async with open_administrator_session(replica) as session:
+        await session.execute(lock)
+        await replica.engine.connect()
+        await wait_until(lambda: list_account_warnings(replica))
+    await wait_until(lambda: get_error_code(replica, "SET sql_log_bin = 0"))
+
+
+async def test_root_with_an_operators_password_is_left_alone(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await remove_restriction(primary)
+    await primary.execute_as_root("ALTER USER root@localhost IDENTIFIED BY 'own'")
+    await primary.engine.connect()
+
+    assert await primary.execute_as_root("SELECT super_priv FROM mysql.user WHERE user = 'root'") == "Y"
+    for statement in ("SET sql_log_bin = 0", "ALTER USER root@localhost IDENTIFIED BY 'known'"):
+        assert await get_error_code(primary, statement) == 1227
+    assert await get_error_code(primary, "CREATE DATABASE shop") is None
+    await primary.engine.stop()
+    await primary.engine.start()
+    assert read_login(primary.context.runtime_directory / "root.cnf")[0] == "ackctl_dba"
