@@ -13,7 +13,7 @@ import msgspec
 from ackctl.api import types
 from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
-from ackctl.cli.errors import EXIT_FAILED, CommandFailedError
+from ackctl.cli.errors import EXIT_CHANGES_PLANNED, EXIT_FAILED, CommandFailedError
 from ackctl.cli.outcomes import find_unmet_results
 from ackctl.cli.render_changes import format_change
 from ackctl.cli.rollout_options import add_rollout_options, omit_unused_default, revert_option
@@ -53,6 +53,7 @@ def submit_change(
     config: Path | None,
     as_json: bool,
     verbose: bool = False,
+    detailed_exit_code: bool = False,
     wait: bool = False,
     timeout: float | None = None,
     is_done: Callable[[types.ClusterStatus], bool] | None = None,
@@ -68,6 +69,12 @@ def submit_change(
     click.echo(render.format_json(response) if as_json else format_change(response, verbose))
     if response.plan and any(cluster.blocked_reason for cluster in response.plan.clusters):
         sys.exit(EXIT_FAILED)
+    if (
+        detailed_exit_code
+        and (plan := response.plan)
+        and (plan.changes or any(item.changes for item in plan.clusters))
+    ):
+        sys.exit(EXIT_CHANGES_PLANNED)
     generations = {
         result.name: result.generation or 0
         for result in response.results
@@ -108,11 +115,16 @@ def validate_fleet_file(fleet_file: Path, as_json: bool) -> None:
 @_fleet_file_argument
 @add_rollout_options
 @revert_option
+@click.option(
+    "--detailed-exit-code",
+    is_flag=True,
+    help="Exit with 3 if `apply` would change a key, and otherwise with 0.",
+)
 @options.verbose_option
 @options.json_option
 @options.config_option
 def plan_fleet(fleet_file: Path, **arguments: Any) -> None:
-    """Show the steps, hosts, time estimate and tolerated failures of an apply. Change nothing."""
+    """Show the changed keys, steps and time estimate of an apply. Read-only credentials suffice."""
     _submit_fleet(read_fleet_file(fleet_file), dry_run=True, **arguments)
 
 

@@ -2,6 +2,7 @@
 
 EXIT_FAILED = 1
 EXIT_INVALID_INPUT = 2
+EXIT_CHANGES_PLANNED = 3
 
 
 class CommandFailedError(Exception):

@@ -32,7 +32,11 @@ def _format_outcome(response: ChangeResponse, is_detailed: bool) -> str:
     others = [
         result for result in response.results if result.kind != "cluster" and result.outcome != "unchanged"
     ]
-    prefix = _format_results(others, verb="would be ") + "\n\n" if others else ""
+    lines = [
+        _format_results(others, verb="would be "),
+        *(f"  {item.describe()}" for item in response.plan.changes),
+    ]
+    prefix = "\n".join(lines) + "\n\n" if others else ""
     return prefix + _format_plan(response.plan, is_detailed)
 
 
@@ -52,7 +56,9 @@ def _format_results(results: Sequence[ChangeResult], verb: str = "") -> str:
 
 
 def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
-    affected = [cluster for cluster in plan.clusters if cluster.steps or cluster.blocked_reason]
+    affected = [
+        cluster for cluster in plan.clusters if cluster.changes or cluster.steps or cluster.blocked_reason
+    ]
     sections: list[str] = []
     if is_detailed or len(affected) <= MAX_DETAILED_CLUSTERS:
         sections += map(_format_cluster_plan, affected)
@@ -72,6 +78,14 @@ def _format_plan(plan: FleetPlan, is_detailed: bool) -> str:
             ]
         )
         step_counts = Counter(step.kind for cluster in affected for step in cluster.steps)
+        names_by_change: dict[str, list[str]] = {}
+        for cluster in affected:
+            for change in cluster.changes:
+                names_by_change.setdefault(change.describe(), []).append(cluster.cluster)
+        if names_by_change:
+            sections.append(
+                "\n".join(f"{format_names(names)}: {text}" for text, names in names_by_change.items())
+            )
         sections += (
             f"The longest changes; --verbose lists all:\n{format_table(header, rows)}",
             format_table(("STEP", "COUNT"), step_counts.items()),
@@ -112,7 +126,7 @@ def _format_estimate(seconds: float) -> str:
 
 
 def _format_cluster_plan(plan: ClusterPlan) -> str:
-    lines = [click.style(plan.cluster, bold=True)]
+    lines = [click.style(plan.cluster, bold=True), *(f"  {change.describe()}" for change in plan.changes)]
     lines += (f"  {number:>2}. {step.description}" for number, step in enumerate(plan.steps, start=1))
     if plan.hosts:
         lines.append(f"  new instances on: {', '.join(plan.hosts)}")

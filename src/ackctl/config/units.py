@@ -81,8 +81,9 @@ def format_rate(rate: float) -> str:
 class Unit(NamedTuple):
     parse: Callable[[str], float]
     example: str
+    format: Callable[[float], str] = str
 
 
-DURATION = Unit(parse_duration, "1.5s")
-SIZE = Unit(parse_size, "64MiB")
-RATE = Unit(parse_rate, "200MB/s")
+DURATION = Unit(parse_duration, "1.5s", format_duration)
+SIZE = Unit(parse_size, "64MiB", format_size)
+RATE = Unit(parse_rate, "200MB/s", format_rate)

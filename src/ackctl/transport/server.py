@@ -63,18 +63,19 @@ def create_application(
     security: SecuritySettings,
     *,
     public_paths: Collection[str] = (),
+    dry_run_paths: Collection[str] = (),
     max_request_bytes: int = MAX_REQUEST_BYTES,
 ) -> web.Application:
     """Return an application that requires a token for all but public_paths.
 
     Missing token files are generated. The read-only role is refused on every method that can change
-    state, and on WebSocket upgrades.
+    state, and on WebSocket upgrades. On `dry_run_paths` the handler must check the role of a bearer token.
     """
     paths = list(filter(None, (security.token_file, security.read_only_token_file)))
     for path in paths:
         ensure_token(path)
     grants = FileBackedValue(paths, lambda: _read_grants(security))
-    middleware = _create_authentication_middleware(grants, frozenset(public_paths))
+    middleware = _create_authentication_middleware(grants, frozenset(public_paths), frozenset(dry_run_paths))
     return web.Application(middlewares=[middleware], client_max_size=max_request_bytes)
 
 
@@ -117,7 +118,7 @@ async def _abort_when_withdrawn(request: web.Request, grants: FileBackedValue[di
 
 
 def _create_authentication_middleware(
-    grants: FileBackedValue[dict[str, _Grant]], public_paths: frozenset[str]
+    grants: FileBackedValue[dict[str, _Grant]], public_paths: frozenset[str], dry_run_paths: frozenset[str]
 ) -> Middleware:
     @web.middleware
     async def authenticate_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -126,7 +127,9 @@ def _create_authentication_middleware(
         if (grant := _find_grant(request, grants.get_value())) is None:
             return _create_unauthorized_response(request)
         role = grant.role
-        is_read = request.method in READ_ONLY_METHODS and hdrs.UPGRADE not in request.headers
+        is_bearer = request.headers[hdrs.AUTHORIZATION].lower().startswith("bearer ")
+        may_be_read = request.method in READ_ONLY_METHODS or (is_bearer and request.path in dry_run_paths)
+        is_read = may_be_read and hdrs.UPGRADE not in request.headers
         if role is Role.READ_ONLY and not is_read:
             message = f"{request.method} {request.path} requires role=operator; the caller has role={role}"
             return web.json_response({"error": message}, status=403)

@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from ackctl.api.rollouts import RolloutStatus
+from ackctl.config.changes import KeyChange
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import ClusterSpec
 from ackctl.engines.mysql.takeover.report import ImportReport
@@ -311,6 +312,7 @@ class PlannedStep(Struct, frozen=True, kw_only=True):
 
 class ClusterPlan(Struct, frozen=True, kw_only=True):
     cluster: str
+    changes: Annotated[tuple[KeyChange, ...], Meta(description="The keys of the spec that change.")] = ()
     steps: tuple[PlannedStep, ...] = ()
     hosts: Annotated[tuple[str, ...], Meta(description="The hosts that receive a new instance.")] = ()
     donors: tuple[str, ...] = ()
@@ -332,6 +334,9 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
 
 
 class FleetPlan(Struct, frozen=True, kw_only=True):
+    changes: Annotated[
+        tuple[KeyChange, ...], Meta(description="The keys under `hosts` and `limits` that change.")
+    ] = ()
     binding_budget: Annotated[str | None, Meta(description="The budget for which clones wait longest.")] = (
         None
     )

@@ -54,7 +54,7 @@ ResponseT = TypeVar("ResponseT", bound=Struct)
 
 @dataclass(frozen=True)
 class Route(Generic[RequestT, ResponseT]):
-    """A GET route needs read-only credentials, and a POST route operator credentials."""
+    """A GET route and the dry run of a `Change` need read-only credentials, and the rest an operator's."""
 
     method: Literal["GET", "POST"]
     path: str

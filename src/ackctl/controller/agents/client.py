@@ -130,7 +130,19 @@ class AgentClient:
         self, hosts: Mapping[str, StoredHost], timeout: float, select_epochs: EpochSelector | None = None
     ) -> FleetInventory:
         """From their answer on, the agents reject a promotion in the epochs that `select_epochs` returns."""
+        return FleetInventory(hosts, await self._read_answers(hosts, timeout, select_epochs))
 
+    async def preview_inventory(
+        self, hosts: Mapping[str, StoredHost], new_names: Collection[str]
+    ) -> FleetInventory:
+        """Count the hosts of `new_names` as empty, and send them nothing."""
+        stored_hosts = {name: host for name, host in hosts.items() if name not in new_names}
+        answers = await self._read_answers(stored_hosts, INVENTORY_TIMEOUT, None)
+        return FleetInventory(hosts, answers | dict.fromkeys(new_names, HostInventory(None, [])))
+
+    async def _read_answers(
+        self, hosts: Mapping[str, StoredHost], timeout: float, select_epochs: EpochSelector | None
+    ) -> dict[str, HostInventory]:
         async def read_host(address: str) -> HostInventory | None:
             answer = await self._read_host_inventory(address, b"", timeout)
             if answer and select_epochs and (epochs := await select_epochs(answer.entries)):
@@ -138,9 +150,7 @@ class AgentClient:
             return answer
 
         answers = await asyncio.gather(*(read_host(host.spec.address) for host in hosts.values()))
-        return FleetInventory(
-            hosts, {name: answer for name, answer in zip(hosts, answers, strict=True) if answer}
-        )
+        return {name: answer for name, answer in zip(hosts, answers, strict=True) if answer}
 
     async def wait_for_inventory(
         self,

@@ -1,10 +1,15 @@
 """Change requests: validation of the whole request, then a dry run or the store transactions."""
 
+import asyncio
+import contextlib
 import time
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from ackctl.api import types as api
+from ackctl.config.changes import KeyChange
 from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.capacity.resources import FleetResources
@@ -17,10 +22,15 @@ from ackctl.controller.http.server_import import ServerImport
 from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_op_edit, list_drained_clusters
 from ackctl.controller.state.cache import StoreCache
+from ackctl.controller.state.changes import list_stored_changes
 from ackctl.controller.state.schema import StoredCluster, StoredHost, StoredLimits
 from ackctl.protocol.safety.guard.recovery import Rebuild
 
 STORE_TIMEOUT = 5.0
+
+
+def _is_dry_run(request: api.Change) -> bool:
+    return isinstance(request, api.ApplyRequest | api.ClusterChange | api.DrainRequest) and request.dry_run
 
 
 class ChangeService:
@@ -31,13 +41,30 @@ class ChangeService:
         self._resources = resources
         self._queries = queries
         self._agents = agents
+        self._read_only_lock = asyncio.Lock()
+        """Each dry run starts a process, so read-only callers share one."""
 
     async def execute_change(
-        self, route: api.Route[Any, Any], request: api.Change, actor: str
+        self, route: api.Route[Any, Any], request: api.Change, actor: str, *, is_read_only: bool = False
     ) -> api.ChangeResponse:
-        await self._cache.catch_up(STORE_TIMEOUT)
-        submission = RolloutSubmission(self._cache, request, actor)
-        context = CommandContext(self._cache, self._agents, submission.deferral)
+        if is_read_only and not _is_dry_run(request):
+            message = f"POST {route.path} requires role=operator, except for a dry run"
+            raise RequestError("forbidden", f"{message}; the caller has role=read-only")
+        async with self._read_only_lock if is_read_only else contextlib.nullcontext():
+            await self._cache.catch_up(STORE_TIMEOUT)
+            submission = RolloutSubmission(self._cache, request, actor)
+            context = CommandContext(self._cache, self._agents, submission.deferral, is_read_only)
+            response = await self._submit_change(route, request, actor, submission, context)
+        return replace(response, warnings=(*response.warnings, *context.warnings))
+
+    async def _submit_change(
+        self,
+        route: api.Route[Any, Any],
+        request: api.Change,
+        actor: str,
+        submission: RolloutSubmission,
+        context: CommandContext,
+    ) -> api.ChangeResponse:
         transaction = IdempotentRequest(self._cache, self._resources, request, actor, route.path)
         edits = await transaction.restrict_selection(await COMMAND_HANDLERS[route](context, request))
         edits = submission.filter_edits(edits)
@@ -52,9 +79,7 @@ class ChangeService:
                         "conflict", f"{error}\nother clusters were recovered: {count}"
                     ) from error
             raise
-        is_dry_run = (
-            isinstance(request, api.ApplyRequest | api.ClusterChange | api.DrainRequest) and request.dry_run
-        )
+        is_dry_run = _is_dry_run(request)
         edits = submission.plan_rollout(edits, transaction.list_uncommitted_edits(), self._resources)
         if submission.needs_estimate(is_dry_run):
             await submission.schedule_rollout(self._queries, self._predict_resources(edits))
@@ -85,11 +110,17 @@ class ChangeService:
             edit.name for edit in edits if edit.kind == "cluster" and edit.name in self._cache.clusters.values
         ]
         observations = await self._queries.collect_observations(existing_names)
-        records, results = [], []
+        records, results, cluster_changes = [], [], {}
+        fleet_changes: list[KeyChange] = []
         for edit in edits:
             value, _ = edit.compute_value()
             results.append(transaction.create_result(edit, value))
-            if isinstance(value, StoredCluster):
+            previous = transaction.get_stored_value(edit)
+            if not isinstance(value, StoredCluster):
+                prefix = f"hosts.{edit.name}" if edit.kind == "host" else edit.kind
+                fleet_changes += list_stored_changes(previous, value, prefix)
+            else:
+                cluster_changes[edit.name] = list_stored_changes(previous, value)
                 records.append(value.record)
                 observations.setdefault(edit.name, {})
                 if isinstance(edit.transition, Rebuild):
@@ -101,6 +132,8 @@ class ChangeService:
                         and member.placement == found.placement
                     }
         plan = await preview_in_subprocess(records, observations, self._predict_resources(edits), time.time())
+        plans = tuple(replace(item, changes=cluster_changes[item.cluster]) for item in plan.clusters)
+        plan = replace(plan, changes=tuple(fleet_changes), clusters=plans)
         return api.ChangeResponse(results=tuple(results), plan=plan)
 
     def _predict_resources(self, edits: Sequence[Edit]) -> FleetResources:

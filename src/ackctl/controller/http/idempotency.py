@@ -17,6 +17,7 @@ from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.fingerprint import compute_fingerprint, compute_v1_fingerprint
 from ackctl.controller.state.cache import StoreCache, Table
+from ackctl.controller.state.changes import add_changes
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.schema import (
     REQUEST_PREFIX,
@@ -131,8 +132,11 @@ class IdempotentRequest:
         """Return the valid edits that no earlier attempt of the request has stored."""
         return [edit for edit in self.valid_edits if self._find_stored_result(edit) is None]
 
+    def get_stored_value(self, edit: Edit) -> StoredValue | None:
+        return self._get_table(edit).values.get(edit.name)
+
     def create_result(self, edit: Edit, value: StoredValue | None) -> ChangeResult:
-        previous = self._get_table(edit).values.get(edit.name)
+        previous = self.get_stored_value(edit)
         if isinstance(previous, StoredCluster) and isinstance(value, StoredCluster):
             previous = replace(previous, resized_counts=value.resized_counts)
         return ChangeResult(
@@ -170,12 +174,15 @@ class IdempotentRequest:
                 if result := await self._read_stored_result(edit):
                     return result
                 raise
-            result = self.create_result(edit, value)
-            if self._idempotency_key is None and value == self._get_table(edit).values.get(edit.name):
+            result, previous = self.create_result(edit, value), self.get_stored_value(edit)
+            if self._idempotency_key is None and value == previous:
                 return result
             # An unchanged result is stored too: its delayed retry must not undo a later change.
             if await self._commit_value(
-                edit, value, result, [] if result.outcome == "unchanged" else [event]
+                edit,
+                value,
+                result,
+                [] if result.outcome == "unchanged" else [add_changes(event, previous, value)],
             ):
                 return result
             if result := await self._read_stored_result(edit):

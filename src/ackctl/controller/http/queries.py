@@ -30,6 +30,7 @@ from ackctl.controller.rollouts.status import add_rollouts, create_rollout_statu
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredController
 from ackctl.protocol.configuration import Lifecycle
+from ackctl.protocol.lifecycle_commands import is_stopped_for_deletion
 from ackctl.protocol.observation import Observation
 from ackctl.store.interface import StoreError, StoreFullError, StoreUnavailableError
 from ackctl.transport.client import get_base_url
@@ -180,9 +181,9 @@ class QueryService:
         retained_by_host: defaultdict[str, list[str]] = defaultdict(list)
         for cluster_name, cluster in clusters.items():
             for name, instance in cluster.record.instances.items():
-                if not instance.is_removed:
+                if not (instance.is_removed or is_stopped_for_deletion(cluster.record)):
                     instances_by_host[instance.placement.host][name] = cluster_name
-                elif instance.configuration.lifecycle is Lifecycle.STOPPED:
+                elif instance.configuration.lifecycle in (Lifecycle.RUNNING, Lifecycle.STOPPED):
                     retained_by_host[instance.placement.host].append(name)
         membership, write_error = self._membership, self._cache.write_probe.error
         # A controller that starts on a full store cannot join, and its metrics must still report that.

@@ -15,7 +15,7 @@ from ackctl.controller.http.queries import LOCAL_HISTORY, OWNED_OBSERVATIONS, OW
 from ackctl.controller.monitoring.certificates import CertificateMonitor
 from ackctl.protocol.commands import CommandError
 from ackctl.store.interface import StoreError
-from ackctl.transport.server import create_application, get_caller
+from ackctl.transport.server import Role, create_application, get_caller
 from ackctl.transport.settings import SecuritySettings
 
 HEALTH_PATH = "/healthz"
@@ -28,8 +28,12 @@ def create_api(
     certificates: CertificateMonitor,
     is_serving: Callable[[], bool],
 ) -> web.Application:
+    dry_run_paths = [route.path for route in api.ROUTES if issubclass(route.request_type, api.Change)]
     application = create_application(
-        security, public_paths=[HEALTH_PATH], max_request_bytes=api.MAX_REQUEST_SIZE
+        security,
+        public_paths=[HEALTH_PATH],
+        dry_run_paths=dry_run_paths,
+        max_request_bytes=api.MAX_REQUEST_SIZE,
     )
     query_handlers: dict[api.Route[Any, Any], Callable[[Any], Awaitable[msgspec.Struct]]] = {
         api.STATUS: queries.get_status,
@@ -52,10 +56,13 @@ def create_api(
                 raise RequestError("unavailable", "the controller has not loaded the store yet")
             if route in query_handlers:
                 return _create_response(await query_handlers[route](request))
-            actor = get_caller(http_request).identity
+            caller = get_caller(http_request)
+            actor, is_read_only = caller.identity, caller.role is Role.READ_ONLY
             if isinstance(request, api.AdoptServersRequest):
                 return _create_response(await changes.adopt_servers(request, actor))
-            return _create_response(await changes.execute_change(route, request, actor))
+            return _create_response(
+                await changes.execute_change(route, request, actor, is_read_only=is_read_only)
+            )
         except RequestError as error:
             return _create_error_response(error.code, error)
         except (CommandError, ValidationError) as error:

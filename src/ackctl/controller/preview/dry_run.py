@@ -9,6 +9,7 @@ from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
+from ackctl.controller.preview.log_history import describe_lost_history
 from ackctl.protocol import steps
 from ackctl.protocol.durations import PageCopy
 from ackctl.protocol.observation import Observation
@@ -158,6 +159,8 @@ class ClusterRun:
                 "no clone has been timed yet, so the estimate assumes that the copy reaches "
                 f"max_clone_rate={format_rate(spec.max_clone_rate)} and omits the warm-up"
             )
+        if lost_history := describe_lost_history(self._view, record, resources):
+            yield lost_history
         if record.is_paused:
             yield "paused; no resize step runs until `ackctl resume`"
         if self._initial_record.restart:

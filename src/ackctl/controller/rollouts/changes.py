@@ -8,6 +8,7 @@ from ackctl.config.spec import ClusterSpec
 from ackctl.config.validation import ValidationError, validate_cluster
 from ackctl.controller.rollouts.state import Change, HostDrain, SpecChange, SpecValues
 from ackctl.protocol import commands
+from ackctl.protocol.lifecycle_commands import is_stopped_for_deletion
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 
 
@@ -28,9 +29,10 @@ def compare_specs(before: ClusterSpec, after: ClusterSpec) -> SpecChange:
 
 
 def list_drained_instances(record: ClusterRecord, drain: HostDrain) -> list[InstanceRecord]:
+    """The stopped instances of a deleted cluster stay on their hosts, like retained copies."""
     return [
         instance
-        for instance in record.instances.values()
+        for instance in (() if is_stopped_for_deletion(record) else record.instances.values())
         if instance.placement.host in drain.hosts and not instance.is_removed
     ]
 

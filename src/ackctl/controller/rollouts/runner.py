@@ -28,6 +28,7 @@ from ackctl.controller.rollouts.schedule import (
 )
 from ackctl.controller.rollouts.state import HostDrain, Rollout
 from ackctl.controller.rollouts.writer import commit_rollout, get_event_cursor
+from ackctl.controller.state.changes import add_changes
 from ackctl.controller.state.retention import IDEMPOTENCY_KEY_RETENTION
 from ackctl.controller.state.schema import HOST_PREFIX, ROLLOUT_PREFIX, create_put
 from ackctl.controller.state.writer import commit_cluster
@@ -180,13 +181,15 @@ class RolloutRunner:
         except (ValidationError, CommandError):
             return  # The next decision skips the cluster.
         if record != cluster.record:
+            changed_cluster = cluster.declare_record(record, is_resize=rollout.command == "resize")
+            event = create_command_event(rollout.command, record, {"rollout": rollout.name})
             await commit_cluster(
                 self._cache,
                 self._context.resources,
-                cluster.declare_record(record, is_resize=rollout.command == "resize"),
+                changed_cluster,
                 Command(),
                 rollout.actor,
-                [create_command_event(rollout.command, record, {"rollout": rollout.name})],
+                [add_changes(event, cluster, changed_cluster)],
                 other_revisions=revisions,
             )
 

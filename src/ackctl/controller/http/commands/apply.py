@@ -2,13 +2,13 @@
 
 import functools
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.config.spec import ClusterSpec, HostSpec
+from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
 from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.agents.option_check import check_changed_options
@@ -42,8 +42,12 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
         cluster and not isinstance(cluster.record.mode, Recovering) for cluster in clusters
     )
     hosts = cache.hosts.values | new_hosts if needs_inventory else {}
-    inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
-    await check_changed_options(cache, context.agents, request, inventory)
+    if context.is_read_only:
+        inventory = await context.agents.preview_inventory(hosts, new_hosts.keys())
+        context.warnings.extend(_describe_omitted_checks(cache, request, new_hosts))
+    else:
+        inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+        await check_changed_options(cache, context.agents, request, inventory)
     if inventory.cluster_names - cache.clusters.values.keys():
         # Another controller may have created them during the request.
         await cache.catch_up(INVENTORY_TIMEOUT)
@@ -52,6 +56,19 @@ async def handle_apply(context: CommandContext, request: api.ApplyRequest) -> li
         {name: inventory.agent_ids.get(name, host.agent_id) for name, host in hosts.items()}, new_hosts
     )
     return _create_edits(context, request, inventory)
+
+
+def _describe_omitted_checks(
+    cache: StoreCache, request: api.ApplyRequest, new_hosts: Mapping[str, StoredHost]
+) -> Iterator[str]:
+    if new_hosts:
+        yield "with a read-only token, the plan assumes that the new hosts answer and have no instance"
+    if any(
+        spec.mysql
+        != (cluster.record.spec.mysql if (cluster := cache.get_existing_cluster(name)) else MysqlSettings())
+        for name, spec in request.clusters.items()
+    ):
+        yield "with a read-only token, no mysqld checks the changed mysql.options; `apply` may reject them"
 
 
 def _reject_host_aliases(agent_ids: Mapping[str, str | None], new_hosts: Mapping[str, StoredHost]) -> None:

@@ -26,6 +26,9 @@ class CommandContext:
     cache: StoreCache
     agents: AgentClient
     deferral: Deferral = field(default_factory=Deferral)
+    is_read_only: bool = False
+    """The caller may only preview. Its addresses must get no credentials, and its options must not run."""
+    warnings: list[str] = field(default_factory=list)
 
 
 def create_cluster_edits(

@@ -1,12 +1,14 @@
 """The handlers of the commands that change hosts."""
 
 import functools
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Collection
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.api import types as api
+from ackctl.config.units import format_duration
 from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import (
@@ -22,6 +24,7 @@ from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost
 from ackctl.protocol.commands import withdraw_drain
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.lifecycle_commands import give_up_hosts, is_stopped_for_deletion
+from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.modes import find_awaited_hosts
 
 HostChange = Callable[[str, StoredHost], StoredHost | None]
@@ -57,17 +60,47 @@ async def handle_drain(context: CommandContext, request: api.DrainRequest) -> li
     await _refuse_awaited_hosts(context, request)
     hosts = {name: host for name, host in context.cache.hosts.values.items() if name in request.hosts}
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)
+    context.warnings.extend(
+        _describe_deleted_copy(record, host)
+        for host in hosts
+        for record in _list_deleted_clusters(context, [host])
+    )
     return _create_host_edits(context, "drain", request, drain_host)
+
+
+def _list_deleted_clusters(context: CommandContext, hosts: Collection[str]) -> list[ClusterRecord]:
+    """Return the stopped clusters that `cancel` could start again on one of `hosts`."""
+    return [
+        cluster.record
+        for cluster in context.cache.clusters.values.values()
+        if is_stopped_for_deletion(cluster.record)
+        and any(
+            instance.placement.host in hosts and not instance.is_removed
+            for instance in cluster.record.instances.values()
+        )
+    ]
+
+
+def _describe_deleted_copy(record: ClusterRecord, host: str) -> str:
+    assert record.decommission and record.decommission.stopped_at is not None
+    seconds = max(0, round(record.decommission.stopped_at + record.spec.removal_retention - time.time()))
+    period = f"for another {format_duration(seconds)}"
+    if record.is_paused:
+        period += f", and until `ackctl resume {record.name}`"
+    return (
+        f"host {host} keeps a stopped copy of the deleted cluster {record.name} {period}; "
+        "a drain does not move it, and `retire` refuses the host meanwhile unless its agent is stopped"
+    )
 
 
 async def handle_retire(context: CommandContext, request: api.RetireRequest) -> list[Edit]:
     def retire_host(name: str, host: StoredHost) -> None:
         records = [cache.clusters.values[cluster].record for cluster in list_drained_clusters(cache, [name])]
         is_lost = name in hosts and name not in inventory.answering_hosts
-        if not host.is_cordoned or any(
-            record.is_managed and not (is_lost and is_stopped_for_deletion(record)) for record in records
-        ):
+        if not host.is_cordoned or any(record.is_managed for record in records):
             raise ValidationError(f"host {name} is in use; run `ackctl drain {name} --wait` first")
+        if not is_lost and (deleted_records := _list_deleted_clusters(context, [name])):
+            raise ValidationError(_describe_deleted_copy(deleted_records[0], name))
         if name in inventory.answering_hosts and (cluster := _find_released_cluster(context, name)):
             raise ValidationError(
                 f"host {name} still answers the health checks of the released cluster {cluster}; "
@@ -76,11 +109,7 @@ async def handle_retire(context: CommandContext, request: api.RetireRequest) -> 
 
     await _refuse_awaited_hosts(context, request)
     cache = context.cache
-    stopped_names = [
-        name
-        for name in list_drained_clusters(cache, request.hosts)
-        if is_stopped_for_deletion(cache.clusters.values[name].record)
-    ]
+    stopped_names = sorted(record.name for record in _list_deleted_clusters(context, request.hosts))
     hosts = {
         name: host
         for name, host in cache.hosts.values.items()
