@@ -128,6 +128,8 @@ async def test_list_of_sessions_does_not_read_the_accounts_for_each_session(mysq
         ("127.0.0.1", True),
         ("127.0._.%", True),
         ("127.0.0.0/8", True),
+        ("127.0.0.0/255.0.0.0", True),
+        ("192.0.2.0/24", False),
         ("127.0.1.%", False),
         ("127.%.2", False),
     ],

@@ -78,6 +78,10 @@ def test_tuning_options_are_accepted():
         {"protocol_compression_algorithms": "zstd"},
         {"thread_handling": "no-threads"},
         {"tc_heuristic_recover": "ROLLBACK"},
+        {"loose_caching_sha2_password_enforce_storage_format": "ON"},
+        {"loose_time_zone": "+02:00"},
+        {"loose-character-set-client": "latin1"},
+        {"loose_keyring_operations": "OFF"},
     ],
 )
 def test_value_is_refused_unless_it_is_stored_already(options):
@@ -96,6 +100,7 @@ def test_value_is_refused_unless_it_is_stored_already(options):
         {"performance_schema_instrument": "%=ON", "performance_schema_max_metadata_locks": "-1"},
         {"innodb_temp_data_file_path": "ibtmp1:12M:autoextend:max:5G"},
         {"protocol_compression_algorithms": "zstd,uncompressed"},
+        {"caching_sha2_password_enforce_storage_format": "OFF", "default_time_zone": "+02:00"},
     ],
 )
 def test_harmless_value_is_accepted(options):

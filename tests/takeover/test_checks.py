@@ -6,10 +6,12 @@ from msgspec.structs import replace
 from ackctl.engines.mysql.configuration.imported import Account
 from ackctl.engines.mysql.takeover.checks import check_server
 from ackctl.engines.mysql.takeover.messages import AccountFacts, ServerFacts
+from ackctl.engines.mysql.takeover.options import get_cluster_options
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 LOGIN = Account("admin", "localhost")
 VARIABLES = {"version": "8.4.8", "relay_log_recovery": "OFF", "ssl_cert": "server-cert.pem", "ssl_ca": ""}
+ENFORCED_FORMAT = "caching_sha2_password_enforce_storage_format"
 SAFE_FACTS = ServerFacts(
     address="db-01:3306",
     variables=VARIABLES,
@@ -58,9 +60,34 @@ SAFE_FACTS = ServerFacts(
         ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-RSA-AES256-GCM-SHA384"}}, [("blocker", "tls")]),
         ({"variables": VARIABLES | {"ssl_cipher": "ECDHE-ECDSA-AES256-GCM-SHA384"}}, []),
         ({"variables": VARIABLES | {"performance_schema": "OFF"}}, [("blocker", "performance_schema")]),
+        ({"variables": VARIABLES | {ENFORCED_FORMAT: "ON"}}, [("blocker", ENFORCED_FORMAT)]),
         ({"variables": VARIABLES | {"socket": "/run/mysqld/s.sock"}}, [("warning", "runtime_directory")]),
     ],
 )
 def test_server_findings(changes, expected_findings):
     findings = check_server("db-01", replace(SAFE_FACTS, **changes), ())
-    assert [(finding.severity, finding.code) for finding in findings] == expected_findings
+    assert [(finding.severity, finding.code) for finding in findings] == [
+        *expected_findings,
+        ("warning", "admin_account"),
+    ]
+
+
+def test_root_needs_a_confirmation_unless_it_is_the_login():
+    root = AccountFacts(Account("root", "localhost"), frozenset({"SUPER", "GRANT OPTION"}))
+    facts = replace(SAFE_FACTS, accounts=(*SAFE_FACTS.accounts, root))
+
+    def list_codes(facts, *admin_accounts):
+        return [item.code for item in check_server("db-01", facts, admin_accounts) if "root@" in item.message]
+
+    assert list_codes(facts) == ["gate_bypass"]
+    assert list_codes(facts, "root@localhost") == ["admin_account"]
+    assert list_codes(replace(facts, login=root.account)) == ["admin_account"]
+
+
+def test_variable_without_a_startup_option_is_not_carried_over():
+    variables = VARIABLES | {"character_set_client": "latin1", "time_zone": "+02:00"}
+    names = frozenset({"character_set_client", "time_zone"})
+    options = get_cluster_options(
+        replace(SAFE_FACTS, variables=variables, configured_names=names, runtime_names=names)
+    )
+    assert options == {"default_time_zone": "+02:00"}

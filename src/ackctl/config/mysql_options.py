@@ -133,7 +133,25 @@ _REASONS_BY_REQUIRED_SWITCH = {
     **{f"performance_schema_consumer_{name}": _INSTRUMENTATION_REASON for name in _REQUIRED_CONSUMERS},
 }
 """These options may only be ON."""
+OPTIONS_BY_RUNTIME_VARIABLE = {
+    **dict.fromkeys(
+        (f"character_set_{name}" for name in ("client", "connection", "database", "results")),
+        "character_set_server",
+    ),
+    **dict.fromkeys(("collation_connection", "collation_database"), "collation_server"),
+    "max_insert_delayed_threads": "max_delayed_threads",
+    "time_zone": "default_time_zone",
+}
+"""Global variables without a startup option, and the option that serves their purpose."""
 _REASONS_BY_ASSIGNMENT_PATTERN = {
+    **{
+        f"{name}=.*": f"mysqld has no such startup option, and {option} sets that default"
+        for name, option in OPTIONS_BY_RUNTIME_VARIABLE.items()
+    },
+    "(gtid_purged|keyring_operations|rbr_exec_mode)=.*": "mysqld has no such startup option",
+    "caching_sha2_password_enforce_storage_format=(?!(off|false|0)$).*": (
+        "ackctl stores its passwords in the format CRYPT5, so they could count as expired"
+    ),
     (
         "performance_schema_(max_metadata_locks=(?!-1$).*|max_(stage|statement)_classes=.*"
         "|(digests|events_statements_history|setup_actors)_size=0+)"

@@ -1,5 +1,7 @@
 """Tells the sessions of administrators, backups and monitoring from those of applications."""
 
+import functools
+import ipaddress
 import re
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -32,9 +34,19 @@ class Privileges(NamedTuple):
     is_administrator: bool
 
 
+def _matches_host(account_host: str, client_host: str) -> bool:
+    """`account_host` is a pattern of LIKE or a network. A network may match any client that has a name."""
+    if "/" in account_host:
+        try:
+            return ipaddress.ip_address(client_host) in ipaddress.ip_network(account_host, strict=False)
+        except ValueError:
+            return client_host != "localhost"
+    return bool(_compile_host(account_host).fullmatch(client_host))
+
+
+@functools.lru_cache(maxsize=4096)
 def _compile_host(account_host: str) -> re.Pattern[str]:
-    """`account_host` is a pattern of LIKE, or a network, which is taken to match every host."""
-    tokens = re.findall(r"\\?.", "%" if "/" in account_host else account_host)
+    tokens = re.findall(r"\\?.", account_host)
     return re.compile("".join(_WILDCARDS.get(token) or re.escape(token[-1]) for token in tokens))
 
 
@@ -51,14 +63,10 @@ async def read_privileges(session: Session, threads: Iterable[Row]) -> dict[tupl
         dict.fromkeys((row["user"], row["host"].lower()) for row in rows) for rows in results
     )
     operator_users, administrator_users = ({user for user, _ in keys} for keys in (operators, administrators))
-    patterns = {
-        (user, host): _compile_host(host)
-        for user, host in accounts
-        if user in operator_users and re.search("[%_/]", host)
-    }
+    patterns = [key for key in accounts if key[0] in operator_users and re.search("[%_/]", key[1])]
 
     def find_privileges(user: str, host: str) -> Privileges:
-        matches = (key for key, pattern in patterns.items() if key[0] == user and pattern.fullmatch(host))
+        matches = (key for key in patterns if key[0] == user and _matches_host(key[1], host))
         if account := (user, host) if (user, host) in accounts else next(matches, None):
             return Privileges(account in operators, account in administrators)
         return Privileges(user in operator_users, user in administrator_users)

@@ -426,7 +426,7 @@ def list_account_statements(context: InstanceContext) -> list[str]:
 def write_initialization_files(context: InstanceContext, *, is_first_copy: bool) -> None:
     """Prepare `mysqld --initialize-insecure`. A clone replaces everything that the script creates."""
     statements = [
-        f"ALTER USER {ROOT_USER}@localhost IDENTIFIED BY '{derive_password(context, ROOT_USER)}'",
+        f"ALTER USER {ROOT_USER}@localhost {format_identification(derive_password(context, ROOT_USER))}",
         f"CREATE USER {SUPERUSER}@localhost {format_identification(derive_password(context, SUPERUSER))} "
         f"{UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER",
         f"GRANT ALL ON *.* TO {SUPERUSER}@localhost WITH GRANT OPTION",

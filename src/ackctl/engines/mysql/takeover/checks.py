@@ -43,6 +43,7 @@ _REQUIRED_VALUES = {
     "innodb_force_recovery": "0",
     "offline_mode": "OFF",
     "performance_schema": "ON",
+    "caching_sha2_password_enforce_storage_format": "OFF",
 }
 """A variable that the server does not have passes the check."""
 _FIXED_NAMES = frozenset(

@@ -6,6 +6,7 @@ import re
 from ackctl.config.mysql_options import (
     DURABILITY_OPTIONS,
     FENCING_OPTIONS,
+    OPTIONS_BY_RUNTIME_VARIABLE,
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
     is_option_permitted,
@@ -30,8 +31,18 @@ _PRESERVED_NAMES = (
     "disabled_storage_engines",
 )
 """ackctl's defaults for these would change what applications see, or prevent a clone."""
-_IGNORED_NAMES = frozenset({"gtid_purged", "report_password", "plugin_load_add", *TLS_OPTION_NAMES})
-"""ackctl loads its own plugins, and any other that only an option loads is a blocker."""
+_IGNORED_NAMES = frozenset(
+    {
+        "gtid_purged",
+        "keyring_operations",
+        "rbr_exec_mode",
+        *OPTIONS_BY_RUNTIME_VARIABLE,
+        "report_password",
+        "plugin_load_add",
+        *TLS_OPTION_NAMES,
+    }
+)
+"""The first have no startup option. ackctl loads its plugins, and any other in an option is a blocker."""
 _LOCAL_NAMES = (
     "datadir",
     "port",
