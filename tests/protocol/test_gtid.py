@@ -8,10 +8,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from ackctl.protocol import gtid
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 UUID = "3e11fa47-71ca-11e1-9e33-c80aa9429562"
-ORIGINS = ("a", "a:tag", "a:other_tag", "ab", UUID)
+ORIGINS = ("a", "a-1", "a:tag", "a:other_tag", "ab", UUID, *(f"b{index}" for index in range(4)))
 MAX_NUMBER = 30
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=300)
@@ -83,8 +84,10 @@ def test_text_and_wire_formats_round_trip(triples):
 @seeded
 @given(interval_lists)
 def test_exclude_uuid_removes_its_tags_but_no_longer_uuid(triples):
-    expected = {gtid for gtid in expand_intervals(triples) if gtid[0] in ("ab", UUID)}
-    assert_represents(GtidSet.from_intervals(triples).exclude_uuid("a"), expected)
+    expected = {item for item in expand_intervals(triples) if item[0].partition(":")[0] != "a"}
+    gtid_set = GtidSet.from_intervals(triples)
+    assert_represents(gtid_set.exclude_uuid("a"), expected)
+    assert_represents(gtid_set.select_uuid("a"), expand_intervals(triples) - expected)
 
 
 def test_tag_applies_to_the_intervals_after_it():
@@ -94,6 +97,22 @@ def test_tag_applies_to_the_intervals_after_it():
 
 def test_cost_does_not_depend_on_interval_length():
     assert str(GtidSet.parse(f"a:1-{2**62}") - GtidSet.parse(f"a:2-{2**62 - 1}")) == f"a:1:{2**62}"
+
+
+def test_interval_arithmetic_skips_the_origins_that_two_sets_share(monkeypatch):
+    history = ",".join(f"old-{index}:1-5" for index in range(2000))
+    earlier, calls = GtidSet.parse(f"{history},old-1000a:1-7"), []
+    for name in ("_subtract_intervals", "_merge_intervals"):
+        function = getattr(gtid, name)
+        monkeypatch.setattr(gtid, name, lambda *items, run=function: calls.append(items) or run(*items))
+    later = GtidSet.parse(f"{history},old-1000a:1-9,new:1")
+    assert str(later - earlier) == "new:1,old-1000a:8-9"
+    assert (earlier | later, earlier <= later, later <= earlier) == (later, True, False)
+    assert len(calls) < 50
+
+
+def test_repeated_uuid_is_merged():
+    assert str(GtidSet.parse("b:1,a:4-5,a:1-3:tag:2,a:tag:1")) == "a:1-5,a:tag:1-2,b:1"
 
 
 def test_blank_text_is_the_empty_set():

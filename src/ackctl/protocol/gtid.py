@@ -1,13 +1,26 @@
-"""Immutable sets of global transaction IDs (GTIDs) in MySQL's text notation."""
+"""Immutable sets of global transaction IDs (GTIDs) in MySQL's text notation.
 
+Each start of a primary adds an origin, so an old cluster's sets have thousands. Two of them differ in only
+a few, and no operation does interval arithmetic on the others.
+"""
+
+import bisect
+import functools
+import itertools
 import re
 from collections.abc import Iterable, Iterator
+from operator import itemgetter
 from typing import Self
 
 from msgspec import Struct
 
 Interval = tuple[int, int]
 """First and last transaction number, both inclusive."""
+Entry = tuple[str, tuple[Interval, ...]]
+"""An origin and its intervals."""
+
+PARSED_ENTRY_CACHE_SIZE = 65_536
+MAX_UNDIVIDED_ENTRY_COUNT = 4
 
 _INTERVAL_PATTERN = re.compile(r"([0-9]+)(?:-([0-9]+))?")
 _TAG_PATTERN = re.compile(r"[a-z_][a-z0-9_]{0,31}")
@@ -39,10 +52,55 @@ def _subtract_intervals(left: tuple[Interval, ...], right: tuple[Interval, ...])
             yield first, last
 
 
+def _subtract_entries(left: tuple[Entry, ...], right: tuple[Entry, ...]) -> tuple[Entry, ...]:
+    """Halve the range of origins, so that one comparison of two tuples disposes of most."""
+    if not left or not right:
+        return left
+    if left == right:
+        return ()
+    if len(left) <= MAX_UNDIVIDED_ENTRY_COUNT:
+        removed = dict(right)
+        return tuple(
+            (origin, remainder)
+            for origin, intervals in left
+            if (remainder := tuple(_subtract_intervals(intervals, removed.get(origin, ()))))
+        )
+    middle = len(left) // 2
+    index = bisect.bisect_left(right, (left[middle][0],))
+    return _subtract_entries(left[:middle], right[:index]) + _subtract_entries(left[middle:], right[index:])
+
+
+def _merge_entries(entries: Iterable[Entry]) -> tuple[Entry, ...]:
+    """Order `entries` by origin, and unite those of one origin. The intervals of each are already merged."""
+    merged: dict[str, Entry] = {}
+    for entry in entries:
+        previous = merged.setdefault(entry[0], entry)
+        if previous is not entry and previous != entry:
+            merged[entry[0]] = entry[0], _merge_intervals(previous[1] + entry[1])
+    return tuple(sorted(merged.values(), key=itemgetter(0)))
+
+
+@functools.lru_cache(PARSED_ENTRY_CACHE_SIZE)
+def _parse_entries(text: str) -> tuple[Entry, ...]:
+    """Parse the part of one UUID. Between two polls of a server, only that of its primary changes."""
+    uuid, *fields = text.split(":")
+    if not (_UUID_PATTERN.fullmatch(uuid) and fields and _INTERVAL_PATTERN.fullmatch(fields[-1])):
+        raise ValueError(f"invalid GTID set entry {text!r}; expected uuid:first-last")
+    origin, intervals = uuid, []
+    for field in fields:
+        if match := _INTERVAL_PATTERN.fullmatch(field):
+            intervals.append((origin, int(match[1]), int(match[2] or match[1])))
+        elif _TAG_PATTERN.fullmatch(field):
+            origin = f"{uuid}:{field}"
+        else:
+            raise ValueError(f"invalid interval or tag {field!r} in GTID set entry {text!r}")
+    return GtidSet.from_intervals(intervals).entries
+
+
 class GtidSet(Struct, frozen=True, array_like=True):
     """Maps each origin (`uuid` or `uuid:tag`) to sorted, disjoint, non-adjacent intervals."""
 
-    entries: tuple[tuple[str, tuple[Interval, ...]], ...] = ()
+    entries: tuple[Entry, ...] = ()
 
     @classmethod
     def from_intervals(cls, intervals: Iterable[tuple[str, int, int]]) -> Self:
@@ -57,20 +115,8 @@ class GtidSet(Struct, frozen=True, array_like=True):
     @classmethod
     def parse(cls, text: str) -> Self:
         """Parse `uuid:1-5:7,uuid:tag:1`. Case and whitespace are ignored."""
-        intervals = []
-        for entry in filter(None, "".join(text.lower().split()).split(",")):
-            uuid, *fields = entry.split(":")
-            if not (_UUID_PATTERN.fullmatch(uuid) and fields and _INTERVAL_PATTERN.fullmatch(fields[-1])):
-                raise ValueError(f"invalid GTID set entry {entry!r}; expected uuid:first-last")
-            origin = uuid
-            for field in fields:
-                if match := _INTERVAL_PATTERN.fullmatch(field):
-                    intervals.append((origin, int(match[1]), int(match[2] or match[1])))
-                elif _TAG_PATTERN.fullmatch(field):
-                    origin = f"{uuid}:{field}"
-                else:
-                    raise ValueError(f"invalid interval or tag {field!r} in GTID set entry {entry!r}")
-        return cls.from_intervals(intervals)
+        texts = filter(None, "".join(text.lower().split()).split(","))
+        return cls(_merge_entries(itertools.chain.from_iterable(map(_parse_entries, texts))))
 
     def iterate_intervals(self) -> Iterator[tuple[str, int, int]]:
         for origin, intervals in self.entries:
@@ -84,15 +130,29 @@ class GtidSet(Struct, frozen=True, array_like=True):
 
     def exclude_uuid(self, uuid: str) -> "GtidSet":
         """Return the transactions that other servers originated."""
-        return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] != uuid))
+        entries = list(self.entries)
+        for index in reversed(self._list_indexes(uuid)):
+            del entries[index]
+        return GtidSet(tuple(entries))
 
     def select_uuid(self, uuid: str) -> "GtidSet":
         """Return the transactions that the server originated, with any tag."""
-        return GtidSet(tuple(entry for entry in self.entries if entry[0].partition(":")[0] == uuid))
+        return GtidSet(tuple(self.entries[index] for index in self._list_indexes(uuid)))
+
+    def _list_indexes(self, uuid: str) -> list[int]:
+        """Return the indexes of the entries of `uuid`. A longer UUID can lie between it and its tags."""
+        start, end = (bisect.bisect_left(self.entries, (origin,)) for origin in (uuid, f"{uuid};"))
+        return [index for index in range(start, end) if self.entries[index][0].partition(":")[0] == uuid]
+
+    def _get_intervals(self, origin: str) -> tuple[Interval, ...]:
+        index = bisect.bisect_left(self.entries, (origin,))
+        return (
+            self.entries[index][1] if index < len(self.entries) and self.entries[index][0] == origin else ()
+        )
 
     def get_last_number(self, origin: str) -> int:
         """Return 0 if the set has no transaction of `origin`."""
-        return next((intervals[-1][1] for name, intervals in self.entries if name == origin), 0)
+        return intervals[-1][1] if (intervals := self._get_intervals(origin)) else 0
 
     def iterate_gaps(self) -> Iterator[tuple[str, int, int]]:
         """Yield the numbers that the set lacks before each of its intervals."""
@@ -105,28 +165,19 @@ class GtidSet(Struct, frozen=True, array_like=True):
 
     def __contains__(self, gtid: tuple[str, int]) -> bool:
         origin, number = gtid
-        return any(first <= number <= last for first, last in dict(self.entries).get(origin, ()))
+        return any(first <= number <= last for first, last in self._get_intervals(origin))
 
     def __or__(self, other: "GtidSet") -> "GtidSet":
         if not other.entries or self == other:
             return self
         if not self.entries:
             return other
-        return GtidSet.from_intervals((*self.iterate_intervals(), *other.iterate_intervals()))
+        return GtidSet(_merge_entries(self.entries + other.entries))
 
     def __sub__(self, other: "GtidSet") -> "GtidSet":
         if not other.entries:
             return self
-        if self == other:
-            return EMPTY_GTID_SET
-        removed = dict(other.entries)
-        return GtidSet(
-            tuple(
-                (origin, remainder)
-                for origin, intervals in self.entries
-                if (remainder := tuple(_subtract_intervals(intervals, removed.get(origin, ()))))
-            )
-        )
+        return GtidSet(_subtract_entries(self.entries, other.entries))
 
     def __and__(self, other: "GtidSet") -> "GtidSet":
         return self - (self - other)
