@@ -92,6 +92,13 @@ def test_16_destroyed_only_replica_is_cloned_from_the_primary(start_scenario):
         scenario.wait_for_writes()
 
 
+def test_ackers_whose_hosts_close_no_connection_are_replaced_from_the_primary(start_scenario):
+    with start_scenario() as scenario, scenario.inject(faults.LoseHost(scenario.replicas)):
+        [event, *_] = scenario.wait_for_events("finish_provisioning")
+        assert scenario.get_donors(event.details["member"][0]) == [scenario.primary]
+        scenario.wait_for_writes()
+
+
 def test_ack_count_falls_to_the_floor_and_is_restored(start_scenario):
     with start_scenario(ack_count=2) as scenario:
         with scenario.inject(faults.Kill(f"host:{scenario.replicas[0]}")):

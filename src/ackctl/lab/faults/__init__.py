@@ -12,7 +12,7 @@ from ackctl.lab.faults.disk import (
     Wipe,
 )
 from ackctl.lab.faults.disk_capacity import LimitDisk
-from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, Partition, Reset
+from ackctl.lab.faults.network import Delay, HalfOpen, Hold, LimitBandwidth, LoseHost, Partition, Reset
 from ackctl.lab.faults.process import (
     ClockSkew,
     CrashDuringCut,
@@ -24,7 +24,7 @@ from ackctl.lab.faults.process import (
     Terminate,
 )
 from ackctl.lab.faults.retained import CorruptDisk, ForeignDisk
-from ackctl.lab.faults.store import BackUpStore, LoseStore, RestoreStore, StoreDown
+from ackctl.lab.faults.store import BackUpStore, LoseStore, RestoreStore, SlowStore, StoreDown
 
 AnyFault = (
     Kill
@@ -45,6 +45,7 @@ AnyFault = (
     | FullDisk
     | LimitDisk
     | StallDisk
+    | LoseHost
     | Partition
     | Delay
     | LimitBandwidth
@@ -52,6 +53,7 @@ AnyFault = (
     | HalfOpen
     | Reset
     | StoreDown
+    | SlowStore
     | BackUpStore
     | RestoreStore
     | LoseStore
@@ -78,6 +80,7 @@ __all__ = [
     "Kill",
     "LimitBandwidth",
     "LimitDisk",
+    "LoseHost",
     "LoseStore",
     "Partition",
     "Pause",
@@ -85,6 +88,7 @@ __all__ = [
     "Reset",
     "RestoreDisk",
     "RestoreStore",
+    "SlowStore",
     "SnapshotDisk",
     "StallApplier",
     "StallDisk",

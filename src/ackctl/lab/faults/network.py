@@ -1,4 +1,4 @@
-"""Faults between hosts and controllers. Database clients stay connected to every instance."""
+"""Faults between hosts and controllers. Database clients and the store stay connected."""
 
 import contextlib
 from collections.abc import Iterator
@@ -7,6 +7,7 @@ from typing import Annotated, ClassVar, Literal
 from msgspec import Meta
 
 from ackctl.lab.faults.base import Fault, FaultInjector
+from ackctl.lab.faults.disk import PowerLoss
 from ackctl.lab.faults.targets import Selector, Targets
 from ackctl.lab.network.messages import (
     AddRule,
@@ -32,22 +33,29 @@ class NetworkFault(Fault, frozen=True):
         targets = injector.resolver.resolve_targets(self.target, cluster)
         peers = injector.resolver.resolve_targets(self.peers, cluster)
         peer_names = peers.node_names if self.peers else set(injector.fleet.layout.nodes)
-        return Targets(targets.nodes, targets.instances, frozenset(peer_names - targets.node_names))
+        peer_names -= targets.node_names | {node.name for node in injector.fleet.layout.get_nodes("store")}
+        return Targets(targets.nodes, targets.instances, frozenset(peer_names))
 
     def create_command(self, rule_id: int, pairs: frozenset[NodePair]) -> ProxyCommand:
         raise NotImplementedError
 
     def get_pairs(self, targets: Targets) -> frozenset[NodePair]:
-        outbound = frozenset((name, peer) for name in targets.node_names for peer in targets.peer_names)
+        names = targets.node_names - {node.name for node in targets.nodes if node.kind == "store"}
+        outbound = frozenset((name, peer) for name in names for peer in targets.peer_names)
         inbound = frozenset((peer, name) for name, peer in outbound)
         return {"outbound": outbound, "inbound": inbound, "both": outbound | inbound}[self.direction]
 
     @contextlib.contextmanager
     def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        with self.impair_links(injector, self.get_pairs(targets)):
+            yield
+
+    @contextlib.contextmanager
+    def impair_links(self, injector: FaultInjector, pairs: frozenset[NodePair]) -> Iterator[None]:
         proxy = injector.fleet.proxy
         assert proxy
         rule_id = next(injector.rule_ids)
-        proxy.send_command(self.create_command(rule_id, self.get_pairs(targets)))
+        proxy.send_command(self.create_command(rule_id, pairs))
         try:
             yield
         finally:
@@ -59,6 +67,22 @@ class Partition(NetworkFault, frozen=True):
 
     def create_command(self, rule_id: int, pairs: frozenset[NodePair]) -> ProxyCommand:
         return AddRule(rule_id=rule_id, pairs=pairs, is_blocked=True)
+
+
+class LoseHost(Fault, frozen=True):
+    """The hosts of the targets lose power and close no connection to another node. Healing restarts them."""
+
+    needs_instrumentation: ClassVar[bool] = True
+
+    def select_targets(self, injector: FaultInjector, cluster: str | None) -> Targets:
+        hosts = injector.resolver.expand_to_hosts(injector.resolver.resolve_targets(self.target, cluster))
+        peer_names = Partition(tuple(sorted(hosts.node_names))).select_targets(injector, cluster).peer_names
+        return Targets(hosts.nodes, hosts.instances, peer_names)
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        with Partition().activate(injector, targets), PowerLoss().activate(injector, targets):
+            yield
 
 
 class Delay(NetworkFault, frozen=True):

@@ -4,12 +4,14 @@ import contextlib
 import shutil
 import sqlite3
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import ClassVar
 
 from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec
 from ackctl.lab.faults.base import Fault, FaultInjector
+from ackctl.lab.faults.network import Delay
 from ackctl.lab.faults.targets import NoTargetError, Targets
 from ackctl.lab.fleet import DEFAULT_TIMEOUT, LocalFleet
 
@@ -45,6 +47,21 @@ class StoreDown(StoreFault, frozen=True):
         with contextlib.closing(connection):
             connection.execute("BEGIN EXCLUSIVE")
             yield
+
+
+class SlowStore(StoreFault, frozen=True):
+    """Every etcd member acts on a request at once, and its answer reaches the controller late."""
+
+    latency: float = 2.0
+
+    needs_instrumentation: ClassVar[bool] = True
+
+    def activate(self, injector: FaultInjector, targets: Targets) -> AbstractContextManager[None]:
+        if not targets.nodes:
+            raise NoTargetError('slow_store needs a fleet with store="etcd"')
+        controllers = injector.fleet.layout.get_nodes("controller")
+        pairs = frozenset((member.name, node.name) for member in targets.nodes for node in controllers)
+        return Delay(latency=self.latency).impair_links(injector, pairs)
 
 
 class BackUpStore(StoreFault, frozen=True):

@@ -14,7 +14,10 @@ from ackctl.lab.local.layout import Node
 from ackctl.protocol.configuration import CloneOrder, Lifecycle, PrimaryRole, ReplicaRole
 
 Selector = str | tuple[str, ...]
-"""A name or a role, or several. An `agent:` prefix selects the agent, and `host:` its instances too."""
+"""A name or a role, or several. An `agent:` prefix selects the agent, and `host:` its instances too.
+
+`zone:NAME` selects the nodes and instances of a zone.
+"""
 
 ROLES = (
     "primary",
@@ -61,6 +64,8 @@ class Targets:
 
 
 def is_selector_valid(selector: str, fleet_names: Sequence[str], clusters: Sequence[str]) -> bool:
+    if selector.startswith("zone:"):
+        return True
     name = selector.removeprefix("agent:").removeprefix("host:")
     is_instance_name = name.rpartition("-")[0] in clusters
     return name.removesuffix("s") in (*ROLES, "owner") or name in fleet_names or is_instance_name
@@ -92,6 +97,10 @@ class TargetResolver:
         if scope in ("agent", "host"):
             hosts = self.expand_to_hosts(self._resolve_part(name, cluster))
             return hosts if scope == "host" else Targets(hosts.nodes)
+        if scope == "zone":
+            if not (nodes := self._fleet.layout.get_zone_nodes(name)):
+                raise NoTargetError(f"target={selector!r} matches nothing; no host has zone={name!r}")
+            return self.expand_to_hosts(Targets(tuple(nodes)))
         name = self._find_owner(cluster) if selector == "owner" else selector
         role = name.removesuffix("s")
         matches: list[Node | LocalInstance]

@@ -1,6 +1,7 @@
 """The nodes of a local fleet and their loopback addresses, stored as `layout.json`."""
 
 import ipaddress
+import itertools
 import math
 import random
 import socket
@@ -90,7 +91,18 @@ class Layout(Struct, kw_only=True):
     def get_proxied_targets(self, source: Node) -> list[Node]:
         if not self.options.injects_faults or source.kind == "store":
             return []
-        return [node for node in self.get_nodes("agent") if node != source]
+        members = self.get_nodes("store") if source.kind == "controller" else []
+        return [node for node in self.get_nodes("agent") + members if node != source]
+
+    def get_zone_nodes(self, zone: str) -> list[Node]:
+        """Controllers and store members belong to the hosts' zones in turn."""
+        zones = sorted({node.zone for node in self.get_nodes("agent")})
+        return [node for node in self.get_nodes("agent") if node.zone == zone] + [
+            node
+            for nodes in (self.get_nodes("controller"), self.get_nodes("store"))
+            for node, node_zone in zip(nodes, itertools.cycle(zones))
+            if node_zone == zone
+        ]
 
     def get_host_specs(self) -> dict[str, HostSpec]:
         return {

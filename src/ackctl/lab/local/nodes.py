@@ -18,6 +18,7 @@ from ackctl.lab.local.mysql import get_bootstrap_path
 from ackctl.lab.local.processes import find_spawned_process, spawn_process
 from ackctl.lab.tools import find_program
 from ackctl.store.settings import StoreSettings
+from ackctl.transport.addresses import format_address
 from ackctl.transport.files import write_private_file
 from ackctl.transport.settings import SecuritySettings
 from ackctl.transport.tokens import ensure_token
@@ -140,7 +141,12 @@ class NodeLauncher:
             security = msgspec.structs.replace(
                 self.security, read_only_token_file=str(self.read_only_token_path)
             )
-            return settings | {"name": node.name, "security": security, "store": self.get_store_settings()}
+            endpoints = tuple(
+                format_address(peer_host_map.get(member.host, member.host), member.port)
+                for member in self.layout.get_nodes("store")
+            )
+            store = msgspec.structs.replace(self.get_store_settings(), endpoints=endpoints)
+            return settings | {"name": node.name, "security": security, "store": store}
         return settings | {
             "state_directory": str(self.get_data_directory(node)),
             "bind_host": node.host,
