@@ -36,3 +36,21 @@ async def test_new_work_does_not_starve():
 async def test_cancelled_waiter_keeps_no_permit():
     order = await get_permit_order({"moved": 0.0, "next": math.inf}, lambda _, tasks: tasks["moved"].cancel())
     assert order == ["next"]
+
+
+async def test_only_urgent_passes_run_while_slow_transactions_hold_every_permit():
+    scheduler, order, is_committed = PassScheduler(1, reserved_count=2), [], asyncio.Event()
+
+    async def run_pass(cluster):
+        async with scheduler.acquire_permit(cluster, -math.inf, is_urgent=cluster.startswith("failover")):
+            order.append(cluster)
+            await is_committed.wait()
+
+    async with asyncio.TaskGroup() as tasks:
+        for cluster in ("resize-1", "resize-2", "failover-1", "failover-2", "failover-3"):
+            tasks.create_task(run_pass(cluster))
+            for _ in range(5):
+                await asyncio.sleep(0)
+        assert order == ["resize-1", "failover-1", "failover-2"]
+        is_committed.set()
+    assert order[3:] == ["failover-3", "resize-2"]

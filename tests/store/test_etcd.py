@@ -35,6 +35,34 @@ async def test_requests_and_watches_leave_a_failed_member(
     await mirror.wait_for_values({"a": b"2"})
 
 
+@pytest.mark.parametrize("is_probe_slow", [False, True], ids=["disk", "network"])
+async def test_slow_member_has_the_whole_timeout(exit_stack, connect, is_probe_slow):
+    transactions = []
+
+    async def answer_slowly(request):
+        if is_transaction := request.path == "/v3/kv/txn":
+            transactions.append(request.url)
+        await asyncio.sleep(4 if is_transaction or is_probe_slow else 0)
+        return web.json_response({"header": {"revision": "7"}, "succeeded": True})
+
+    endpoints = []
+    for _ in range(3):
+        application = web.Application()
+        application.router.add_post("/v3/{route:.*}", answer_slowly)
+        endpoints.append(f"127.0.0.1:{(await exit_stack.enter_async_context(TestServer(application))).port}")
+    store = await connect(StoreSettings(kind="etcd", endpoints=tuple(endpoints), request_timeout_seconds=11))
+    assert await store.compare_and_swap({"a": ABSENT}, [Put("a", b"")]) == 7
+    assert len(transactions) == 1
+
+
+async def test_request_leaves_a_suspended_member_within_its_timeout(tmp_path, exit_stack, connect):
+    cluster = exit_stack.enter_context(EtcdCluster(tmp_path, member_count=3))
+    store = await connect(replace(cluster.settings, request_timeout_seconds=30))
+    await store.compare_and_swap({}, [Put("a", b"1")])
+    cluster.processes[0].send_signal(signal.SIGSTOP)
+    assert (await store.read_key("a")).value == b"1"
+
+
 async def test_minority_answers_no_read(tmp_path, exit_stack, connect):
     cluster = exit_stack.enter_context(EtcdCluster(tmp_path, member_count=3))
     store = await connect(replace(cluster.settings, request_timeout_seconds=1))

@@ -19,6 +19,7 @@ from ackctl.controller.http.server import create_api
 from ackctl.controller.monitoring.certificates import CertificateMonitor
 from ackctl.controller.reconcile.modes import update_modes_periodically
 from ackctl.controller.reconcile.orphans import OrphanScanner
+from ackctl.controller.reconcile.reachability import ReachabilityTracker
 from ackctl.controller.reconcile.sharding import Membership
 from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.rollouts.runner import run_owned_rollouts
@@ -88,7 +89,10 @@ async def serve_controller(
         tasks.create_task(cache.load_event_history())
         tasks.create_task(cache.write_probe.probe_periodically())
         await check_upgrade_order(cache, supervisor.streams, membership.address)
-        tasks.create_task(membership.keep_lease(supervisor.resources.reaches_most_hosts))
+        reachability = ReachabilityTracker(
+            cache.controllers.values, supervisor.streams, supervisor.resources, supervisor.context.clock
+        )
+        tasks.create_task(membership.keep_lease(reachability.update_reachability))
         tasks.create_task(prune_periodically(cache, membership, settings))
         tasks.create_task(OrphanScanner(supervisor.context, membership, agents).check_hosts_periodically())
         tasks.create_task(update_modes_periodically(supervisor.context, membership, agents))

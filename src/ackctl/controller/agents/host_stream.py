@@ -66,6 +66,7 @@ class HostStream:
         self.host = host
         self.is_reachable: bool | None = None
         """None until the first report or timeout."""
+        self.reachable_since = math.inf
         self.connection_count = 0
         self.disk: HostDisk | None = None
         self.certificate_expires_at: float | None = None
@@ -77,7 +78,7 @@ class HostStream:
         self._observations: dict[str, dict[str, Observation]] = {}
         self._reported_clusters: set[str] = set()
         self._pending_since: dict[str, float] = {}
-        self._last_report_at = self._connecting_at = clock.now
+        self.last_report_at = self._connecting_at = clock.now
         self._agent_clusters: set[str] = set()
         self._has_subscription_change = False
         self._outbox: dict[tuple[type, str], Configure | StoreSummary | Watch | LogHold] = {}
@@ -126,7 +127,7 @@ class HostStream:
 
     def check_timeouts(self) -> None:
         deadline = self._clock.now - self._timeout
-        if self._last_report_at < deadline:
+        if self.last_report_at < deadline:
             if self.is_reachable is not False:
                 logger.warning("host is unreachable", host=self.host, error=self._last_error)
                 self._forget_observations()
@@ -150,7 +151,7 @@ class HostStream:
             if not self._connection.cancelled():
                 self._connection.result()
             self._forget_observations()
-            was_stable = self._last_report_at - self._connecting_at > MAX_RECONNECT_DELAY
+            was_stable = self.last_report_at - self._connecting_at > MAX_RECONNECT_DELAY
             delay = MIN_RECONNECT_DELAY if was_stable else min(2 * delay, MAX_RECONNECT_DELAY)
             await asyncio.sleep(delay)
 
@@ -216,7 +217,7 @@ class HostStream:
             self._outdated_until = self._clock.now + OUTDATED_REPORT_LIFETIME
             self._last_error = f"protocol_version={report.protocol_version} is below {PROTOCOL_VERSION}"
             return
-        self._last_report_at, self._outdated_until = self._clock.now, -math.inf
+        self.last_report_at, self._outdated_until = self._clock.now, -math.inf
         self._listener.handle_host_report(self.host, report)
         if report.disk:
             self.disk = report.disk
@@ -237,11 +238,12 @@ class HostStream:
         """Observations are valid only on the connection that delivered them, so this also ends it."""
         if self._connection:
             self._connection.cancel()
-        self._pending_since.update(dict.fromkeys(self._reported_clusters, self._last_report_at))
+        self._pending_since.update(dict.fromkeys(self._reported_clusters, self.last_report_at))
         self._reported_clusters.clear()
         self._observations.clear()
         self.disk = None
 
     def _set_reachable(self, is_reachable: bool) -> None:
         self.is_reachable = is_reachable
+        self.reachable_since = self._clock.now if is_reachable else math.inf
         self._listener.handle_reachability_change(self.host, is_reachable)

@@ -44,6 +44,7 @@ from ackctl.protocol.view import ClusterView
 from ackctl.store.interface import StoreError
 
 MAX_CONCURRENT_PASSES = 24
+RESERVED_URGENT_PASSES = 200
 MAX_IDLE_INTERVAL = 10.0
 RETRY_INTERVAL = 0.25
 CONFLICT_RETRY_INTERVAL = 0.02
@@ -62,7 +63,9 @@ class ReconcilerContext:
     histories: dict[str, LatencyHistory] = field(default_factory=dict)
     """By cluster, including those that have moved to another controller."""
     state_changes: Notifier = field(default_factory=Notifier)
-    scheduler: PassScheduler = field(default_factory=lambda: PassScheduler(MAX_CONCURRENT_PASSES))
+    scheduler: PassScheduler = field(
+        default_factory=lambda: PassScheduler(MAX_CONCURRENT_PASSES, RESERVED_URGENT_PASSES)
+    )
 
 
 class Reconciler:

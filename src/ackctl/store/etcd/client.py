@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import NoReturn
 
 import structlog
 
-from ackctl.store.etcd.gateway import Body, Gateway, MemberError, ResponseTooLargeError
+from ackctl.store.etcd.gateway import Body, Gateway, MemberError, ResponseTooLargeError, cancel_tasks
 from ackctl.store.etcd.messages import (
     CompactionResponse,
     Event,
@@ -194,16 +195,21 @@ class EtcdStore(Store):
     ) -> list[WatchResponse] | None:
         """Probe the member while the stream is idle: a paused or partitioned one closes no connection."""
         receiver = asyncio.ensure_future(anext(stream, None))
-        probe = {"key": self._namespace + b"\0"}
+        prober = asyncio.create_task(self._probe_revision(url, revision))
         try:
-            while not (await asyncio.wait([receiver], timeout=WATCH_PROBE_INTERVAL_SECONDS))[0]:
-                response = await self._gateway.send_member_request(url, "kv/range", probe, RangeResponse)
-                if response.header.revision < revision:
-                    raise MemberError(url, f"revision fell from {revision} to {response.header.revision}")
-            return receiver.result()
+            await asyncio.wait([receiver, prober], return_when=asyncio.FIRST_COMPLETED)
+            return receiver.result() if receiver.done() else prober.result()
         finally:
-            receiver.cancel()
-            await asyncio.gather(receiver, return_exceptions=True)
+            await cancel_tasks([receiver, prober])
+
+    async def _probe_revision(self, url: str, revision: int) -> NoReturn:
+        """Raise MemberError once the member at `url` fails or has lost `revision`."""
+        probe = {"key": self._namespace + b"\0"}
+        while True:
+            await asyncio.sleep(WATCH_PROBE_INTERVAL_SECONDS)
+            response = await self._gateway.send_member_request(url, "kv/range", probe, RangeResponse)
+            if response.header.revision < revision:
+                raise MemberError(url, f"revision fell from {revision} to {response.header.revision}")
 
     def _merge_events(self, events: Sequence[Event]) -> Changes:
         latest_events = sorted(

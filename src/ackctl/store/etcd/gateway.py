@@ -1,9 +1,13 @@
-"""HTTP requests to the members of an etcd cluster, with failover between them."""
+"""HTTP requests to the members of an etcd cluster, with failover between them.
+
+A slow member gets the whole timeout, because the others share its commit latency. A request leaves it
+sooner only if it does not answer a probe that another member answers.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, Mapping
-from typing import TypeVar
+from collections.abc import AsyncGenerator, Collection, Mapping
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -18,7 +22,12 @@ Body = Mapping[str, object]
 
 RETRY_DELAY_SECONDS = 0.05
 READ_BUFFER_BYTES = 4 * 1024**2
-MAX_CONCURRENT_REQUESTS_PER_ROUTE = 64
+MAX_CONCURRENT_REQUESTS_PER_ROUTE = 256
+PROBE_ROUTE = "cluster/member/list"
+"""A member answers it from memory, so a slow disk does not delay it. One without a leader refuses it."""
+PROBE_DELAY_SHARE = 0.1
+PROBE_HEAD_START_SHARE = 0.2
+"""Shares of the timeout: from a request to its member's probe, and from there to the others' probes."""
 # The gRPC codes InvalidArgument, PermissionDenied, ResourceExhausted and Unauthenticated.
 _REFUSAL_CODES = frozenset({3, 7, 8, 16})
 _LEASE_NOT_FOUND = "etcdserver: requested lease not found"
@@ -45,8 +54,7 @@ class Gateway:
         self._urls = [get_base_url(endpoint, settings.tls) for endpoint in settings.endpoints]
         self.current_url = self._urls[0]
         self._timeout_seconds = settings.request_timeout_seconds
-        # Leaves time to try another member when one hangs.
-        self.member_timeout_seconds = self._timeout_seconds / min(len(self._urls), 3)
+        self._member_checks: dict[str, asyncio.Task[bool]] = {}
         # One limit per route, so that a burst of transactions cannot delay a lease renewal.
         self._semaphores: dict[str, asyncio.Semaphore] = {}
         self._session = aiohttp.ClientSession(
@@ -54,7 +62,7 @@ class Gateway:
             # A member without a leader then fails requests and ends its watches at once.
             headers={"Grpc-Metadata-Hasleader": "true"},
             read_bufsize=READ_BUFFER_BYTES,
-            timeout=aiohttp.ClientTimeout(total=None, connect=self.member_timeout_seconds),
+            timeout=aiohttp.ClientTimeout(total=None, connect=self._timeout_seconds),
         )
 
     async def send_request(
@@ -62,8 +70,8 @@ class Gateway:
     ) -> ResponseT:
         """Try members until the timeout. Unless is_repeatable, stop once one may have applied it."""
         semaphore = self._semaphores.setdefault(route, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS_PER_ROUTE))
-        reason = f"no answer in {self._timeout_seconds} s"
-        with contextlib.suppress(TimeoutError):
+        reason, url = f"no answer in {self._timeout_seconds} s", None
+        try:
             async with asyncio.timeout(self._timeout_seconds), semaphore:
                 while True:
                     url = self.current_url
@@ -75,13 +83,26 @@ class Gateway:
                         if error.may_have_applied and not is_repeatable:
                             break
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
+        except TimeoutError:
+            # A member whose disk hangs answers probes.
+            self.skip_member(url)
         raise StoreUnavailableError(f"etcd is unavailable for {route}: {reason}")
 
     async def send_member_request(
         self, url: str, route: str, body: Body, response_type: type[ResponseT]
     ) -> ResponseT:
-        async with self._post(url, route, body, self.member_timeout_seconds) as response:
-            return msgspec.json.decode(await response.read(), type=response_type, strict=False)
+        request = asyncio.create_task(self._read_response(url, route, body, response_type))
+        probe_delay = PROBE_DELAY_SHARE * self._timeout_seconds if len(self._urls) > 1 else None
+        try:
+            while not (await asyncio.wait([request], timeout=probe_delay))[0]:
+                if (check := self._member_checks.get(url)) is None or check.done():
+                    check = self._member_checks[url] = asyncio.create_task(self._check_member(url))
+                await asyncio.wait([request, check], return_when=asyncio.FIRST_COMPLETED)
+                if not request.done() and (check.cancelled() or not check.result()):
+                    raise MemberError(url, "no answer to a probe that another member has answered")
+            return request.result()
+        finally:
+            await cancel_tasks([request])
 
     async def stream_responses(
         self, url: str, route: str, body: Body, response_type: type[ResponseT]
@@ -94,16 +115,51 @@ class Gateway:
                 lines, _, buffer = (buffer + chunk).rpartition(b"\n")
                 yield decoder.decode_lines(lines)
 
-    def skip_member(self, url: str) -> None:
+    def skip_member(self, url: str | None) -> None:
         if url == self.current_url:
-            self.current_url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+            self.current_url = self._urls[(self._urls.index(self.current_url) + 1) % len(self._urls)]
 
     @property
     def is_closed(self) -> bool:
         return self._session.closed
 
     async def close(self) -> None:
+        await cancel_tasks(self._member_checks.values())
         await self._session.close()
+
+    async def _check_member(self, url: str) -> bool:
+        """Return False, and select that member, if another one answers a later probe before `url` does."""
+        probes = {url: asyncio.create_task(self._probe_member(url))}
+        try:
+            await asyncio.wait(probes.values(), timeout=PROBE_HEAD_START_SHARE * self._timeout_seconds)
+            if probes[url].done() and probes[url].result():
+                return True
+            probes |= {
+                other: asyncio.create_task(self._probe_member(other)) for other in self._urls if other != url
+            }
+            for probe in asyncio.as_completed(probes.values()):
+                if (responsive_url := await probe) is not None:
+                    self.current_url = responsive_url if url == self.current_url else self.current_url
+                    return responsive_url == url
+            return True
+        finally:
+            await cancel_tasks(probes.values())
+
+    async def _probe_member(self, url: str) -> str | None:
+        """Return `url` if the member answers. A refusal of the account is an answer too."""
+        try:
+            await self._read_response(url, PROBE_ROUTE, {}, object)
+        except (MemberError, StoreUnavailableError):
+            return None
+        except StoreError:
+            pass
+        return url
+
+    async def _read_response(
+        self, url: str, route: str, body: Body, response_type: type[ResponseT]
+    ) -> ResponseT:
+        async with self._post(url, route, body, self._timeout_seconds) as response:
+            return msgspec.json.decode(await response.read(), type=response_type, strict=False)
 
     @contextlib.asynccontextmanager
     async def _post(
@@ -123,6 +179,12 @@ class Gateway:
             raise MemberError(url, str(error), may_have_applied=False) from error
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise MemberError(url, str(error) or type(error).__name__) from error
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def _convert_error(url: str, status: int, body: bytes) -> Exception:
