@@ -12,6 +12,7 @@ import tomli_w
 
 from ackctl.config.spec import EngineName
 from ackctl.lab.local.crash_points import CutStep
+from ackctl.lab.local.layout import ZONES
 
 Table = dict[str, Any]
 
@@ -95,7 +96,27 @@ class ScenarioGenerator:
             document["steps"] += self._generate_regrowth()
         if self._random.random() < 0.25:
             document["steps"] += self._generate_cut()
+        if self._random.random() < 0.3:
+            document["steps"] += self._generate_partial_failure()
         return document
+
+    def _generate_partial_failure(self) -> list[Table]:
+        """A host falls silent or two zones lose each other, for longer than any failure detection."""
+        zone, peer_zone = self._random.sample(ZONES, 2)
+        fault = self._random.choice(
+            (
+                {"kind": "lose_host", "target": self._random.choice(("primary", "acker", "ackers"))},
+                {"kind": "partition", "target": f"zone:{zone}", "peers": f"zone:{peer_zone}"},
+            )
+        )
+        action, events = self._draw_action()
+        steps = [self._wait_for("stable"), action]
+        if self._store == "etcd":
+            latency = self._random.choice(("500ms", "3s"))
+            steps.append({"fault": {"kind": "slow_store", "latency": latency}, "duration": "25s"})
+        duration = format_seconds(self._random.uniform(5.0, 25.0))
+        steps += [self._schedule_fault(fault, events) | {"duration": duration}, {"wait": "healed"}]
+        return steps + plan_uncordon(steps)
 
     def _generate_cut(self) -> list[Table]:
         """An isolated primary under load has a tail, unlike most that the other rounds depose."""
