@@ -22,6 +22,55 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} takes no writes; run: ackctl status {{ $labels.cluster }}"
 
+      - alert: AckctlWritesUnknown
+        # Neither rule above has a sample while the controller cannot reach the primary's agent.
+        expr: >-
+          max by (cluster) (ackctl_cluster_state{state=~"resizing|degraded|blocked|paused"}) == 1
+          unless max by (cluster) (ackctl_cluster_write_outage)
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} may take no writes, because its primary is not observed; run: ackctl status {{ $labels.cluster }}"
+
+      - alert: AckctlClustersUnmonitored
+        # Only its owner exports a cluster, so no other rule sees the clusters of a controller that is not scraped.
+        expr: max(ackctl_fleet_clusters) - (count(max by (cluster) (ackctl_cluster_generation)) or vector(0)) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} clusters have no metrics; check that every controller is scraped"
+
+      - alert: AckctlWritesExposed
+        # This and the next three incidents can end between two scrapes, so their times are stored.
+        expr: time() - max by (cluster) (ackctl_cluster_last_exposure_timestamp_seconds > 0) < 3600
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} may have committed without enough copies; run: ackctl events {{ $labels.cluster }}"
+
+      - alert: AckctlDataLoss
+        expr: time() - max by (cluster) (ackctl_cluster_last_data_loss_timestamp_seconds > 0) < 3600
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} may have lost committed transactions; run: ackctl events {{ $labels.cluster }}"
+
+      - alert: AckctlFailover
+        expr: time() - max by (cluster) (ackctl_cluster_last_failover_timestamp_seconds > 0) < 900
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} started a failover; run: ackctl events {{ $labels.cluster }}"
+
+      - alert: AckctlWritesInterrupted
+        expr: time() - max by (cluster) (ackctl_cluster_last_gate_closure_timestamp_seconds > 0) < 900
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.cluster }} has refused writes; run: ackctl events {{ $labels.cluster }}"
+
       - alert: AckctlClusterBlocked
         expr: max by (cluster) (ackctl_cluster_state{state="blocked"}) == 1
         for: 1m
@@ -84,7 +133,9 @@ groups:
           summary: "The clone of {{ $labels.replica }} has not advanced for 10 minutes"
 
       - alert: AckctlHostUnreachable
-        expr: max by (host) (ackctl_host_reachable) == 0 unless max by (host) (ackctl_host_cordoned) == 1
+        expr: >-
+          max by (host) (ackctl_host_reachable) == 0
+          unless (max by (host) (ackctl_host_cordoned) == 1 and max by (host) (ackctl_host_members) == 0)
         for: 2m
         labels:
           severity: warning

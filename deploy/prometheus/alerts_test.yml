@@ -119,18 +119,24 @@ tests:
           - exp_labels: { severity: warning, cluster: a, replica: stalled }
             exp_annotations: { summary: The clone of stalled has not advanced for 10 minutes }
 
-  - name: an unreachable host alerts unless it is cordoned
+  - name: an unreachable host alerts unless it is cordoned and empty
     interval: 1m
     input_series:
       - { series: 'ackctl_host_reachable{host="down"}', values: "0x5" }
       - { series: 'ackctl_host_reachable{host="retired"}', values: "0x5" }
       - { series: 'ackctl_host_cordoned{host="retired"}', values: "1x5" }
+      - { series: 'ackctl_host_members{host="retired"}', values: "0x5" }
+      - { series: 'ackctl_host_reachable{host="old"}', values: "0x5" }
+      - { series: 'ackctl_host_cordoned{host="old"}', values: "1x5" }
+      - { series: 'ackctl_host_members{host="old"}', values: "2x5" }
     alert_rule_test:
       - eval_time: 3m
         alertname: AckctlHostUnreachable
         exp_alerts:
           - exp_labels: { severity: warning, host: down }
             exp_annotations: { summary: No controller reaches the agent on down }
+          - exp_labels: { severity: warning, host: old }
+            exp_annotations: { summary: No controller reaches the agent on old }
 
   - name: a disk alerts when it is low, or when it fills for another reason than a clone
     interval: 1m
@@ -202,3 +208,76 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, certificate: ca.pem }
             exp_annotations: { summary: ca.pem expires within 30 days; renew it }
+
+  - name: a cluster whose primary is not observed alerts, except briefly and after its deletion
+    interval: 15s
+    input_series:
+      - { series: 'ackctl_cluster_state{cluster="cut",state="degraded"}', values: "0 1x12" }
+      - { series: 'ackctl_cluster_write_outage{cluster="cut"}', values: "0 stale" }
+      - { series: 'ackctl_cluster_state{cluster="brief",state="degraded"}', values: "1x13" }
+      - { series: 'ackctl_cluster_write_outage{cluster="brief"}', values: "0x2 stale 0x9" }
+      - { series: 'ackctl_cluster_state{cluster="gone",state="deleted"}', values: "1x13" }
+      - { series: 'ackctl_cluster_state{cluster="gone",state="degraded"}', values: "0x13" }
+    alert_rule_test:
+      - eval_time: 45s
+        alertname: AckctlWritesUnknown
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: cut }
+            exp_annotations:
+              summary: "cut may take no writes, because its primary is not observed; run: ackctl status cut"
+
+  - name: the clusters of a controller that is not scraped alert
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_fleet_clusters{instance="one"}', values: "2x8" }
+      - { series: 'ackctl_cluster_generation{cluster="a",instance="one"}', values: "1x4 stale" }
+      - { series: 'ackctl_cluster_generation{cluster="b",instance="two"}', values: "1x2 stale" }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: AckctlClustersUnmonitored }
+      - eval_time: 4m
+        alertname: AckctlClustersUnmonitored
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 1 clusters have no metrics; check that every controller is scraped }
+      - eval_time: 6m
+        alertname: AckctlClustersUnmonitored
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: 2 clusters have no metrics; check that every controller is scraped }
+
+  - name: an incident between two scrapes alerts for a while
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_last_exposure_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
+      - { series: 'ackctl_cluster_last_data_loss_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
+      - { series: 'ackctl_cluster_last_failover_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
+      - { series: 'ackctl_cluster_last_gate_closure_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: AckctlWritesExposed }
+      - eval_time: 2m
+        alertname: AckctlWritesExposed
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: a }
+            exp_annotations: { summary: "a may have committed without enough copies; run: ackctl events a" }
+      - { eval_time: 62m, alertname: AckctlWritesExposed }
+      - { eval_time: 1m, alertname: AckctlDataLoss }
+      - eval_time: 2m
+        alertname: AckctlDataLoss
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: a }
+            exp_annotations: { summary: "a may have lost committed transactions; run: ackctl events a" }
+      - { eval_time: 62m, alertname: AckctlDataLoss }
+      - { eval_time: 1m, alertname: AckctlFailover }
+      - eval_time: 2m
+        alertname: AckctlFailover
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: a }
+            exp_annotations: { summary: "a started a failover; run: ackctl events a" }
+      - { eval_time: 17m, alertname: AckctlFailover }
+      - { eval_time: 1m, alertname: AckctlWritesInterrupted }
+      - eval_time: 2m
+        alertname: AckctlWritesInterrupted
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: a }
+            exp_annotations: { summary: "a has refused writes; run: ackctl events a" }
+      - { eval_time: 17m, alertname: AckctlWritesInterrupted }

@@ -57,3 +57,14 @@ def test_lagging_replica_is_drained_only_if_another_one_accepts_readers():
     for cluster.own_branch_count in (1, 0):
         cluster.run_for(1)
         assert is_draining(cluster.record.instances["db-3"]) == (cluster.own_branch_count == 0)
+
+
+def test_shrink_removes_the_withheld_replica_and_keeps_the_serving_one():
+    cluster = ClusterWithBranches()
+    cluster.own_branch_count = 1
+    cluster.declare(replicas=1)
+    cluster.run_for(10)
+    assert [name for name, item in cluster.record.instances.items() if not item.is_removed] == [
+        "db-1",
+        "db-3",
+    ]

@@ -113,7 +113,7 @@ def test_semi_sync_switched_off_by_hand_is_restored_and_reported(start_scenario)
     with start_scenario(rate=0.001) as scenario:
         scenario.disable_semi_sync(scenario.primary)
         assert "semi-sync" in scenario.wait_for_events("mark_exposed")[0].message
-        scenario.wait_until_ready()
+        assert "exposure" in scenario.wait_until_ready().incident_times
         with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
             assert scenario.write(scenario.primary) != SUCCESS
         scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)

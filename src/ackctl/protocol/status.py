@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from enum import StrEnum
 
-from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind
+from ackctl.protocol.configuration import FENCED_ROLE, Disposition, PreparationKind, ReplicaRole
 from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -138,4 +138,8 @@ def get_instance_state(
     if is_withheld_from_clients(view, instance) or observation.own_branch_count:
         return "withheld"
     is_lagging = (observation.lag_seconds or 0.0) > record.spec.max_replica_lag
-    return "lagging" if is_lagging or is_draining(instance) else "serving"
+    if is_lagging or is_draining(instance):
+        return "lagging"
+    role = instance.configuration.role
+    is_serving = isinstance(role, ReplicaRole) and role.serving and not observation.refuses_readers
+    return "serving" if is_serving else "withheld"

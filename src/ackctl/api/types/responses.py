@@ -186,6 +186,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
         ),
     ] = 0
     failed_over_at: Annotated[float | None, Meta(description="When a failover last ended.")] = None
+    incident_times: Annotated[
+        dict[str, float],
+        Meta(description="The last `exposure`, `data_loss`, `failover`, `gate_closure` and `switchover`."),
+    ] = {}
     queue_position: Annotated[
         int | None,
         Meta(description="The position of the cluster's first clone that waits for a budget, from 1."),

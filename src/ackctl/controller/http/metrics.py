@@ -19,6 +19,7 @@ from ackctl.api import types as api
 from ackctl.api.rollouts import RolloutStatus
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.monitoring.certificates import CertificateMonitor
+from ackctl.controller.state.incidents import INCIDENTS
 
 METRICS_PATH = "/metrics"
 
@@ -40,7 +41,7 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
     "discarded_copies": ("Failed clones and unusable copies so far", lambda cluster: cluster.discard_count),
     "declared_replicas": ("Replicas in the spec", lambda cluster: cluster.spec.replicas),
     "serving_replicas": (
-        "Replicas that are connected and caught up",
+        "Replicas that are caught up and accept readers",
         lambda cluster: sum(i.role == "replica" and i.state == "serving" for i in cluster.instances),
     ),
     "max_replica_lag_seconds": ("The declared limit", lambda cluster: cluster.spec.max_replica_lag),
@@ -63,6 +64,7 @@ _CLONE_GAUGES: dict[str, tuple[str, Callable[[api.CloneStatus], float]]] = {
 _HOST_GAUGES: dict[str, tuple[str, Callable[[api.HostStatus], float]]] = {
     "reachable": ("1 if this controller hears from the host's agent", lambda host: host.is_reachable),
     "cordoned": ("1 if the host gets no new instance", lambda host: host.is_cordoned),
+    "members": ("Instances that are not removed", lambda host: len(host.instances)),
     "slots": ("Declared slots", lambda host: host.slots),
     "used_slots": ("Slots that instances hold", lambda host: host.used_slots),
 }
@@ -92,6 +94,10 @@ _ROLLOUT_GAUGES: dict[str, tuple[str, Callable[[RolloutStatus], float | None]]] 
 }
 _FLEET_GAUGES: dict[str, tuple[str, Callable[[api.FleetResponse], float]]] = {
     "controllers": ("Controllers that hold a lease", lambda fleet: len(fleet.controllers)),
+    "clusters": (
+        "Clusters that the controllers should export",
+        lambda fleet: sum(controller.cluster_count for controller in fleet.controllers),
+    ),
     "running_clones": ("Clones that hold a budget", lambda fleet: fleet.clone_count),
     "queued_clones": ("Clones that wait for a budget", lambda fleet: fleet.queued_clone_count),
 }
@@ -136,6 +142,13 @@ class SnapshotCollector(Collector):
                 ("cluster",),
                 (((c.name,), get_cluster_value(c)) for c in clusters),
             )
+        for name, incident in INCIDENTS.items():
+            yield _create_gauge(
+                f"cluster_last_{name}_timestamp_seconds",
+                f"When the event log last recorded that {incident.description}, or 0",
+                ("cluster",),
+                (((c.name,), c.incident_times.get(name, 0)) for c in clusters),
+            )
         yield _create_gauge(
             "replica_lag_seconds",
             "The replica's lag behind the primary",
@@ -144,7 +157,7 @@ class SnapshotCollector(Collector):
         )
         yield _create_gauge(
             "replica_draining",
-            "1 if the replica refuses readers because of its lag",
+            "1 if the replica refuses readers because its lag is high or unknown",
             ("cluster", "replica"),
             ((labels, instance.is_draining) for labels, instance in instances if instance.role == "replica"),
         )

@@ -20,6 +20,7 @@ from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
+from ackctl.controller.monitoring.switchover import is_switching_over
 from ackctl.controller.monitoring.writes import count_working_ackers, get_confirmed_ack_count, get_write_state
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import Lifecycle, ReplicaRole
@@ -33,6 +34,7 @@ from ackctl.protocol.view import ClusterView
 
 UNOBSERVED_CODE = "unobserved"
 STEP_CODE = "storing_step"
+SWITCHOVER_CODE = "switching_over"
 _UNSUPERVISED_STATES = InstanceState.STOPPED, InstanceState.RELEASED
 
 
@@ -65,6 +67,16 @@ def assess_progress(
     return Assessment(state, reason.describe(), reason.code, reason.next_action)
 
 
+def _may_be_switchover(assessment: Assessment) -> bool:
+    if assessment.state == "degraded":
+        return assessment.reason_code not in (
+            UNOBSERVED_CODE,
+            "replica_lagging",
+            "xa_transactions_unresolved",
+        )
+    return assessment.reason_code == "gate_closed"
+
+
 def create_cluster_status(
     cluster: StoredCluster,
     observations: Mapping[str, Observation],
@@ -82,6 +94,9 @@ def create_cluster_status(
         for clone in cluster.queued_clones
     }
     view = ClusterView(record, observations, time.time())
+    if _may_be_switchover(assessment) and is_switching_over(view, cluster.incident_times or {}):
+        state: ClusterStateName = "paused" if record.is_paused else "resizing"
+        assessment = Assessment(state, "a switchover is in progress", SWITCHOVER_CODE)
     writes = get_write_state(view)
     statistics = primary.commit_statistics if primary and writes == "accepted" else None
     is_progressing = not (stall_durations or is_held(cluster))
@@ -110,6 +125,7 @@ def create_cluster_status(
         remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
         discard_count=cluster.discard_count,
         failed_over_at=cluster.failed_over_at,
+        incident_times=cluster.incident_times or {},
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
         retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),

@@ -1,6 +1,7 @@
 """The only writer of cluster records. It stores a record, after the guard, with its claims and events."""
 
 import secrets
+import time
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.event_log import create_event_batch
+from ackctl.controller.state.incidents import record_incidents
 from ackctl.controller.state.schema import CLUSTER_PREFIX, NewEvent, StoredCluster
 from ackctl.protocol.recovery.summary import needs_new_summary
 from ackctl.protocol.safety.guard import Transition, check_transition
@@ -37,7 +39,7 @@ async def commit_cluster(
     this call. The transaction also creates `created_keys`, which must be absent, and compares
     `other_revisions`.
     """
-    name = cluster.record.name
+    name, cluster = cluster.record.name, record_incidents(cluster, events, time.time())
     held_claims = resources.ledger.get_claims(name)
     claims = resources.choose_claims(cluster.record)
     new_values = dict.fromkeys(claims - held_claims, name.encode()) | dict(created_keys or {})

@@ -25,7 +25,7 @@ class RetentionRank(NamedTuple):
     is_ready_or_awaited: bool
     """Only a ready replica can ack and serve. A failed one that preserves a zone is awaited."""
     may_serve: bool
-    """A replica with other settings than the primary serves no client."""
+    """Other settings than the primary's, or its own prepared XA transactions, keep clients out."""
     is_needed_as_acker: bool
     """Without it, fewer than K replicas would be eligible to ack, and its removal would never be safe."""
     is_switchover_target: bool
@@ -62,6 +62,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
     def get_rank(replica: InstanceRecord) -> RetentionRank:
         observation = view.observations.get(replica.name)
         clone = observation.clone if observation and not replica.has_data else None
+        has_own_branches = bool(observation and observation.own_branch_count)
         is_ack_eligible = view.is_ack_eligible(replica)
         is_only_member = zone_sizes[replica.placement.zone] == 1
         is_far_behind = view.get_lag(replica) > view.record.spec.replace_after
@@ -74,7 +75,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             is_cloning=replica.clone_order is not None,
             copied_size=clone.copied_bytes if clone else 0,
             is_ready_or_awaited=_is_caught_up_and_healthy(view, replica) or is_awaited,
-            may_serve=not is_withheld_from_clients(view, replica),
+            may_serve=not (has_own_branches or is_withheld_from_clients(view, replica)),
             is_needed_as_acker=is_ack_eligible and not has_spare_acker,
             is_switchover_target=switchover is not None and replica.name == switchover.target,
             has_current_version=not is_older(view, replica, view.primary),
