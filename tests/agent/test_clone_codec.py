@@ -70,9 +70,7 @@ class Link:
             writer = ThreadedSocket(listener.accept()[0])
         writer.queue_bytes(stream)
         writer.close()
-        await encoder.StreamEncoder(self, self.offers, self._endpoint.parse_stream()).encode_stream(
-            reader, is_raw=False
-        )
+        await encoder.StreamEncoder(self, self.offers, self._endpoint.parse_stream()).encode_stream(reader)
         reader.close()
         for blocks in self._blocks.values():
             assert b"".join(await asyncio.gather(*blocks)) == stream

@@ -164,7 +164,9 @@ async def test_backlog_of_log_files_is_purged_singly_and_only_as_far_as_it_is_pu
     monkeypatch.setattr(SimEngine, "purge_log", record_purge)
     everything = GtidSet.parse(f"{agent.observations[PRIMARY].incarnation}:1-1000000")
     await agent.send_message(LogHold(PRIMARY, 1, everything, Version(1, 0)))
-    await agent.send_message(LogHold(REPLICA, 1, await engine.read_previous_set(files[5])))
+    await agent.send_message(
+        LogHold(REPLICA, 1, await engine.read_previous_set(files[5]), agent.configurations[REPLICA].version)
+    )
     await wait_until(
         lambda: sum(item.awaits_log_hold for item in agent.host.disk.report.instances.values()) == 2
     )
@@ -194,7 +196,7 @@ async def test_sessions_that_prevent_a_purge_end_only_on_an_exhausted_disk(agent
     async def scan_disks():
         refusals.clear()
         for name in (PRIMARY, REPLICA):
-            await agent.send_message(LogHold(name, 1, None))
+            await agent.send_message(LogHold(name, 1, None, agent.configurations[name].version))
         await wait_until(lambda: set(refusals) == {PRIMARY, REPLICA})
 
     monkeypatch.setattr(SimEngine, "purge_log", refuse_purge)
@@ -222,7 +224,7 @@ async def test_pressure_on_a_log_volume_purges_only_the_log_on_it(agent, tmp_pat
             shutil, "disk_usage", lambda path: (0, 900 * GB, 1 if str(path) == volume else 900 * GB)
         )
         for name in engines:
-            await agent.send_message(LogHold(name, GB, None))
+            await agent.send_message(LogHold(name, GB, None, agent.configurations[name].version))
         await wait_until(lambda: not os.path.exists(files[0].path))
         await wait_until(lambda: agent.host.disk.report.get_max_pressure() is DiskPressure.EXHAUSTED)
     report = agent.host.disk.report

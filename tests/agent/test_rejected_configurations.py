@@ -45,7 +45,7 @@ async def test_promotion_in_the_epoch_that_a_recovery_has_read_is_rejected(agent
     promotion = replace(
         agent.configurations[PRIMARY], incarnation=observation.incarnation, role=PrimaryRole(1, 1.0)
     )
-    async with agent.session.post(f"{agent.base_url}/v1/inventory", json=[promotion.cluster]) as response:
+    async with agent.session.post(f"{agent.base_url}/v1/inventory", json={PRIMARY: 1}) as response:
         assert response.ok
 
     await agent.send_message(Configure(replace(promotion, version=Version(1, 100))))

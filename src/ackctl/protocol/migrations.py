@@ -1,12 +1,48 @@
-"""Conversion of records and configurations that an earlier version stored.
+"""Conversion of the records and instance states that an earlier version stored.
 
 Each function edits decoded JSON in place. It must be deterministic: controllers migrate a value whenever they
 read it, and store the result only with its next change. A field with a default needs no migration.
 """
 
-from typing import Any
+from collections.abc import Callable, Mapping
+from typing import Any, Final
+
+import msgspec
+
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
+
+FORMAT_VERSION: Final = 5
+"""Versions 3 and 4 add only fields with defaults to version 2, so all three share one migration."""
 
 Document = dict[str, Any]
+
+
+def migrate_document(document: Document, migrations: Mapping[int, Callable[[Document], None]]) -> Document:
+    """Return `document` in `FORMAT_VERSION`. The key of each migration is the last version that needs it."""
+    version = document["format_version"]
+    try:
+        for last_version, migrate in sorted(migrations.items()):
+            if version <= last_version:
+                migrate(document)
+    except (LookupError, TypeError, AttributeError) as error:
+        raise msgspec.DecodeError(f"the value does not match format_version={version}: {error!r}") from error
+    return document | {"format_version": FORMAT_VERSION}
+
+
+def migrate_instance_state_v1(document: Document) -> None:
+    attempt = document.pop("attempt") or {}
+    if document.pop("has_had_data"):
+        has_answered = document["incarnation"] or document["configuration"]["incarnation"]
+        phase = ProvisioningPhase.CATCHING_UP if has_answered else ProvisioningPhase.RECOVERING
+    elif attempt.get("error"):
+        phase = ProvisioningPhase.FAILED
+    else:
+        phase = ProvisioningPhase.COPYING if attempt.get("is_initialized") else ProvisioningPhase.EMPTY
+    document["provisioning"] = {
+        "phase": phase,
+        "attempt": attempt.get("number"),
+        "error": attempt.get("error"),
+    }
 
 
 def migrate_record_v1(record: Document) -> None:

@@ -66,17 +66,15 @@ class StreamEncoder:
         self._compression_backoff, self._offer_backoff = Backoff(), Backoff()
         self._has_appended = asyncio.Event()
 
-    async def encode_stream(self, donor: ThreadedSocket, *, is_raw: bool) -> OSError:
-        """Return why the donor's stream ended, once the sink has all of it. `is_raw` passes it unchanged."""
+    async def encode_stream(self, donor: ThreadedSocket) -> OSError:
+        """Return why the donor's stream ended, once the sink has all of it."""
         frames: asyncio.Queue[tuple[int, Awaitable[bytes]] | None] = asyncio.Queue()
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._append_frames(frames))
 
             def submit_block(block: Buffer, offset: int) -> None:
                 extents = self._finder.find_extents(block)
-                encoding = (
-                    asyncio.sleep(0, bytes(block)) if is_raw else self._encode_block(block, offset, extents)
-                )
+                encoding = self._encode_block(block, offset, extents)
                 frames.put_nowait((len(block), task_group.create_task(encoding)))
 
             try:

@@ -131,10 +131,6 @@ class MemberRelay:
         while self._route.stream_format is None:
             self._needs_report.set()
             await self._wait_for_route()
-        while self._route.stream_format is StreamFormat.RAW:
-            chunk = await buffer.read_chunk(offset, MAX_CHUNK_SIZE)
-            offset += len(chunk)
-            await blocks.put((offset, asyncio.create_task(asyncio.sleep(0, chunk))))
         while True:
             size = int.from_bytes(await buffer.read_chunk(offset, FRAME_LENGTH_SIZE, FRAME_LENGTH_SIZE))
             body = await buffer.read_chunk(offset + FRAME_LENGTH_SIZE, size, size)

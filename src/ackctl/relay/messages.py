@@ -28,8 +28,8 @@ MessageT = TypeVar("MessageT")
 
 
 class StreamFormat(IntEnum):
-    RAW = 1
-    """The donor's bytes. A chain uses it if one of its relays is of ackctl 0.3."""
+    """Members report their newest, and the source selects one that all of them know."""
+
     FRAMES = 2
 
 
@@ -76,7 +76,7 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     offset: int = 0
     """The bytes of the donor's data that have passed this relay."""
     link_bytes: int = 0
-    """Their size on the link. `max_rate` and `rate_limit` bound these. 0 from a relay of ackctl 0.3."""
+    """Their size on the link. `max_rate` and `rate_limit` bound these."""
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None
@@ -104,7 +104,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
     requests: tuple[bytes, ...] = ()
     """All that the recipient has sent."""
     is_leaving: bool = False
-    max_stream_format: int = StreamFormat.RAW
+    max_stream_format: int = StreamFormat.FRAMES
     has_basis: bool = False
     answers: dict[int, frozenset[int]] = {}
     """For the offers since the last report, by block offset: the indexes of the pages that it holds."""
@@ -119,7 +119,7 @@ class Route(Struct, frozen=True, kw_only=True):
     end_cause: str = ""
     rate_limit: float = 0.0
     removal_cause: str | None = None
-    stream_format: StreamFormat | None = StreamFormat.RAW
+    stream_format: StreamFormat | None = StreamFormat.FRAMES
     """None until the chain's members are known."""
 
 

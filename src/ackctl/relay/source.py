@@ -125,8 +125,7 @@ class SourceRelay:
         """Never return: the members still need the buffer after the donor's last byte."""
         await self._has_donor.wait()
         assert self._donor is not None
-        is_raw = self._stream_format is StreamFormat.RAW
-        self._end_stream(await self._encoder.encode_stream(self._donor.socket, is_raw=is_raw))
+        self._end_stream(await self._encoder.encode_stream(self._donor.socket))
         await asyncio.Future()
 
     def _end_stream(self, error: Exception) -> None:

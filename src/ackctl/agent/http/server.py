@@ -25,7 +25,7 @@ from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server
 
-_closed_epochs_decoder = msgspec.json.Decoder(dict[str, int] | frozenset[str])
+_closed_epochs_decoder = msgspec.json.Decoder(dict[str, int])
 
 
 class AgentRoutes:
@@ -46,10 +46,7 @@ class AgentRoutes:
         if body := await request.read():
             epochs = _closed_epochs_decoder.decode(body)
             try:
-                if isinstance(epochs, dict):
-                    await self._host.store_closed_epochs(epochs)
-                else:
-                    self._host.close_epochs(epochs)
+                await self._host.store_closed_epochs(epochs)
             except OSError as error:
                 return web.json_response({"error": f"cannot store closed_epoch: {error}"}, status=503)
         entries = [

@@ -54,8 +54,6 @@ OPERATION_ERRORS = (EngineError, OSError, TimeoutError)
 PROGRESS_REPORT_INTERVAL = RATE_WINDOW
 STATISTICS_REPORT_INTERVAL = 5.0
 MIN_URGENT_LAG_CHANGE = 0.5
-CLOSED_EPOCH_DURATION = 30.0
-"""For a controller of ackctl 0.4, whose duplicate `adopt` can close the epoch that the first has opened."""
 
 _get_progress_fields = operator.attrgetter(*POSITION_FIELDS, "clone")
 _get_other_fields = operator.attrgetter(
@@ -146,8 +144,6 @@ class Instance:
         self.position_file = PositionFile(
             state_file.directory, LogPosition(state_file.current.log_continuity)
         )
-        self._closed_epoch: int | None = None
-        self._epoch_closed_at = -math.inf
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
         self._wakeup = asyncio.Event()
@@ -157,15 +153,6 @@ class Instance:
         """The highest fsynced configuration, which is the only one that may be applied."""
         assert self.state_file.durable is not None
         return self.state_file.durable.configuration
-
-    def close_epoch(self) -> None:
-        self._closed_epoch = self.state_file.current.configuration.version.epoch
-        self._epoch_closed_at = time.monotonic()
-
-    def get_closed_epoch(self) -> int | None:
-        """Return the epoch in which a promotion is rejected, because a recovery has read this instance."""
-        is_expired = time.monotonic() - self._epoch_closed_at >= CLOSED_EPOCH_DURATION
-        return self.state_file.current.closed_epoch if is_expired else self._closed_epoch
 
     def accept_configuration(self, configuration: Configuration) -> bool:
         """Make `configuration` the next one to fsync, unless its version is not higher."""

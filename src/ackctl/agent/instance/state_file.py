@@ -13,16 +13,16 @@ from ackctl.agent.instance.fingerprint import DirectoryFingerprint
 from ackctl.agent.shielding import shield_operation
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.instance.provisioning import ProvisioningPhase, ProvisioningState
+from ackctl.protocol.instance.provisioning import ProvisioningState
 from ackctl.protocol.log.continuity import LogContinuity
 from ackctl.protocol.log.tail import SemiSyncPeriod
+from ackctl.protocol.migrations import FORMAT_VERSION, migrate_document, migrate_instance_state_v1
 from ackctl.protocol.node.guarantee import AckGuarantee
 from ackctl.protocol.observation import CloneTiming, Exposure, Notice
 from ackctl.protocol.recovery.summary import RecordSummary
 from ackctl.transport.files import sync_directory, write_private_file
 from ackctl.transport.settings import SettingsError
 
-STATE_FORMAT_VERSION = 5
 STATE_FILE_NAME = "state.json"
 RESERVE_FILE_NAME = "state.reserve"
 
@@ -40,7 +40,7 @@ class FinalRead(Struct, frozen=True):
 
 
 class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: int = STATE_FORMAT_VERSION
+    format_version: int = FORMAT_VERSION
     configuration: Configuration
     record_summary: RecordSummary | None = None
     closed_epoch: int | None = None
@@ -77,22 +77,6 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         return self.final_read is not UNSET and self.final_read.held_set is None
 
 
-def _migrate_provisioning_v1(document: dict[str, Any]) -> None:
-    attempt = document.pop("attempt") or {}
-    if document.pop("has_had_data"):
-        has_answered = document["incarnation"] or document["configuration"]["incarnation"]
-        phase = ProvisioningPhase.CATCHING_UP if has_answered else ProvisioningPhase.RECOVERING
-    elif attempt.get("error"):
-        phase = ProvisioningPhase.FAILED
-    else:
-        phase = ProvisioningPhase.COPYING if attempt.get("is_initialized") else ProvisioningPhase.EMPTY
-    document["provisioning"] = {
-        "phase": phase,
-        "attempt": attempt.get("number"),
-        "error": attempt.get("error"),
-    }
-
-
 class StateFile:
     """`current` includes every update. `durable` is what the last completed `flush` wrote."""
 
@@ -106,17 +90,12 @@ class StateFile:
     def load(cls, path: Path) -> "StateFile":
         try:
             document = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
-            if document.get("format_version") == 1:
-                _migrate_provisioning_v1(document)
-                document["format_version"] = 2
-            if document.get("format_version") in (2, 3, 4):
-                # Versions 3 to 5 add only fields with defaults.
-                document["format_version"] = 5
-            if (format_version := document.get("format_version")) != STATE_FORMAT_VERSION:
+            if (format_version := document.get("format_version")) not in range(1, FORMAT_VERSION + 1):
                 raise SettingsError(
-                    f"{path}: format_version={format_version}; this agent reads {STATE_FORMAT_VERSION}"
+                    f"{path}: format_version={format_version}; this agent reads {FORMAT_VERSION}"
                 )
-            return cls(path.parent, msgspec.convert(document, StoredState), is_durable=True)
+            state = msgspec.convert(migrate_document(document, {1: migrate_instance_state_v1}), StoredState)
+            return cls(path.parent, state, is_durable=True)
         except (OSError, KeyError, msgspec.DecodeError) as error:
             raise DamagedStateError(f"{path}: cannot read the instance's state: {error}") from error
 

@@ -296,7 +296,7 @@ class CloneAttempt:
             and not self._chain.is_relay_unresponsive()
         ):
             activity = Activity(ActivityState.BLOCKED, sample.blocker)
-        # A relay of ackctl 0.3 sends the data as it is.
+        # A clone without a relay has no link_bytes.
         link_bytes = self._chain.status.link_bytes or status.copied_bytes
         self._copy_meter.add_sample(status.copied_bytes, link_bytes, self._order.max_rate, now)
         progress = CloneProgress(

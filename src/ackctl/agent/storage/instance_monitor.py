@@ -88,7 +88,7 @@ class InstanceDiskMonitor:
         ]
 
     def set_hold(self, hold: LogHold) -> None:
-        self._hold = purge.select_hold(self._hold, hold, self._instance.state_file.current.configuration)
+        self._hold = purge.select_hold(self._hold, hold)
         self.usage = replace(self.usage, max_log_size=self._hold.max_size)
         self.wakeup.set()
 

@@ -6,7 +6,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
@@ -169,7 +169,7 @@ class Host:
             instance.log.warning("configuration_rejected", detail=conflict)
             instance.push_observation()
         elif is_promotion_in_epoch(
-            instance.state_file.current.configuration, configuration, instance.get_closed_epoch()
+            instance.state_file.current.configuration, configuration, instance.state_file.current.closed_epoch
         ):
             instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
@@ -195,12 +195,6 @@ class Host:
             instance.state_file.update(closed_epoch=epochs[instance.name])
             instance.amend_observation(closed_epoch=epochs[instance.name])
         await asyncio.gather(*(instance.state_file.flush() for instance in instances))
-
-    def close_epochs(self, clusters: Collection[str]) -> None:
-        """Like `store_closed_epochs`, for a controller of ackctl 0.4, which names no epoch."""
-        for instance in self.instances.values():
-            if instance.cluster in clusters:
-                instance.close_epoch()
 
     def add_watch(self, watch: Watch) -> None:
         if instance := self.instances.get(watch.instance):

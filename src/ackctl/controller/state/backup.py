@@ -14,6 +14,7 @@ from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state import schema
 from ackctl.controller.state.event_log import create_event_batch
 from ackctl.controller.state.writer import create_cluster_put
+from ackctl.protocol.migrations import FORMAT_VERSION
 from ackctl.protocol.record import Recovering
 from ackctl.protocol.recovery.inventory import get_import_hosts, needs_confirmation
 from ackctl.protocol.safety.guard.recovery import Suspension
@@ -44,7 +45,7 @@ LEASE_POLL_INTERVAL = 0.1
 
 
 class Backup(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format_version: int = schema.FORMAT_VERSION
+    format_version: int = FORMAT_VERSION
     created_at: float
     values: dict[str, msgspec.Raw]
     """In the order of their revisions. Each has its own format version."""

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Collection
-from typing import Any, Final, Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -15,7 +15,13 @@ from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.rollouts.state import Rollout
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.messages import PROTOCOL_VERSION
-from ackctl.protocol.migrations import Document, migrate_record_v1, migrate_record_v4
+from ackctl.protocol.migrations import (
+    FORMAT_VERSION,
+    Document,
+    migrate_document,
+    migrate_record_v1,
+    migrate_record_v4,
+)
 from ackctl.protocol.record import ClusterRecord
 from ackctl.store.interface import Entry, Put, StoreError
 
@@ -35,8 +41,6 @@ INCOMPLETE_RESTORE_MESSAGE = (
     "a restore of the store is running or was interrupted; complete `ackctl store restore` first"
 )
 
-FORMAT_VERSION: Final = 5
-"""Versions 3 and 4 add only fields with defaults to version 2, so all three share one migration."""
 RESIZED_FIELDS = ("replicas", "ack_count", "ack_floor")
 
 
@@ -201,14 +205,8 @@ def decode_value(content: bytes, value_type: type[ValueT]) -> ValueT:
     except msgspec.ValidationError:
         document = msgspec.json.decode(content, type=Document)
     check_format_version(document.get("format_version"))
-    version = document["format_version"]
-    try:
-        for last_version, migrate in (1, value_type.migrate_v1), (4, value_type.migrate_v4):
-            if version <= last_version:
-                migrate(document)
-    except (LookupError, TypeError, AttributeError) as error:
-        raise msgspec.DecodeError(f"the value does not match format_version={version}: {error!r}") from error
-    return msgspec.convert(document | {"format_version": FORMAT_VERSION}, value_type)
+    migrations = {1: value_type.migrate_v1, 4: value_type.migrate_v4}
+    return msgspec.convert(migrate_document(document, migrations), value_type)
 
 
 def check_format_version(format_version: object) -> None:

@@ -255,9 +255,7 @@ class SimEngine(Engine):
         await self._call_method("set_relaxed", is_relaxed=skips_fsync)
 
     async def set_applier_mode(self, mode: ApplierMode) -> None:
-        # A process of ackctl 0.3 has no batches.
-        if "is_applier_ordered" in await self._call_method("read_status"):
-            await self._call_method("set_batching", is_batching=mode is ApplierMode.BATCHES)
+        await self._call_method("set_batching", is_batching=mode is ApplierMode.BATCHES)
 
     async def list_client_sessions(self) -> list[ClientSession]:
         """Each request is answered at once, so only a simulated backup has a session that lasts."""

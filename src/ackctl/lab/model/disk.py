@@ -52,7 +52,7 @@ def deliver_log_hold(world: World, hold: LogHold) -> bool:
     node = world.nodes[hold.instance]
     if node.configuration is None or node.conditions & {AGENT_DOWN, AGENT_UNREACHABLE, CONFIGURATIONS_HELD}:
         return False
-    previous, node.log_hold = node.log_hold, purge.select_hold(node.log_hold, hold, node.configuration)
+    previous, node.log_hold = node.log_hold, purge.select_hold(node.log_hold, hold)
     return node.log_hold != previous
 
 

@@ -3,7 +3,6 @@
 from enum import StrEnum
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from ackctl.protocol.configuration import Configuration, Version
 from ackctl.protocol.disk import DiskPressure, FileSystem
@@ -26,15 +25,13 @@ class LogHold(Struct, frozen=True, tag="LogPolicy"):
     max_size: int
     purgeable_set: GtidSet | None = field(name="released_set")
     """None while the position of a member is unknown."""
-    version: Version | None = None
-    """Of the record from which it was derived. A controller of ackctl 0.3 sends none."""
+    version: Version
+    """Of the record from which it was derived."""
 
 
-def select_hold(current: LogHold | None, received: LogHold, configuration: Configuration) -> LogHold:
+def select_hold(current: LogHold | None, received: LogHold) -> LogHold:
     """A delayed hold, or that of a stale controller, does not replace a newer one."""
-    version = received.version or configuration.version
-    is_stale = current is not None and current.version is not None and version < current.version
-    return current if current and is_stale else replace(received, version=version)
+    return current if current and received.version < current.version else received
 
 
 class PurgeDecision(StrEnum):
@@ -72,7 +69,7 @@ class LogFacts(Struct, frozen=True, kw_only=True):
 
 
 def is_purgeable(file_set: GtidSet, hold: LogHold | None, configuration: Configuration) -> bool:
-    if hold is None or hold.purgeable_set is None or hold.version is None:
+    if hold is None or hold.purgeable_set is None:
         return not file_set
     return not file_set or (hold.version >= configuration.version and file_set <= hold.purgeable_set)
 

@@ -55,7 +55,7 @@ async def restore_stop_timeout(session: Session) -> None:
 
 
 async def restore_commit_order(session: Session, context: InstanceContext) -> None:
-    """An agent of ackctl 0.3 ran an unsynced applier out of order, and with fewer workers."""
+    """An administrator can have switched the order off."""
     if await session.read_value("SELECT @@global.replica_preserve_commit_order"):
         return
     if (was_running := await _is_applier_running(session)) and not await try_stop_applier(session):
