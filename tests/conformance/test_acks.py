@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.support.engine_cluster import get_result, is_blocked
+from tests.support.engine_cluster import get_result
 
 
 async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
@@ -29,19 +29,19 @@ async def test_02_ack_count_of_three_is_unsafe_only_on_mysql(cluster):
     await observer.wait_until_held(primary)
     await primary.engine.set_ack_count(3)
     assert await get_result(leader)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
 
     await primary.engine.set_ack_count(4)
     await acknowledge_log(second)
     await primary.start_waiting_write("later")
     await acknowledge_log(first)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     await primary.engine.set_ack_count(3)
 
     if cluster.is_mysql:
         assert await get_result(write)
     else:
-        assert await is_blocked(write)
+        assert await primary.is_waiting_for_acks(write)
     assert await third.read_row("subject") is None
     status = await primary.engine.read_status()
     assert (status.ack_count, status.fallback_count) == (3, 0)
@@ -52,7 +52,7 @@ async def test_03_ack_of_a_destroyed_replica_still_counts(cluster):
     await first.attach_to(primary)
     write = await primary.start_waiting_write("key")
     await first.wait_until_held(primary)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     await first.engine.stop()
     await primary.engine.set_allowed_replicas(frozenset())
     await second.attach_to(primary)
@@ -87,7 +87,7 @@ async def test_11_waiting_commit_uses_the_new_ack_count(cluster):
     await primary.engine.set_ack_count(2)
     await replica.attach_to(primary)
     await replica.wait_until_held(primary)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     await primary.engine.set_ack_count(1)
     assert await get_result(write)
 
@@ -99,7 +99,7 @@ async def test_12_set_source_switches_acks_in_both_directions(cluster):
         await primary.wait_for_status(lambda status, acking=acking: status.connected_acker_count == acking)
         assert (await replica.engine.read_status()).is_acking == acking
         write = primary.start_task(primary.write_row(f"key{index}"))
-        assert await (get_result(write) if acking else is_blocked(write))
+        assert await (get_result(write) if acking else primary.is_waiting_for_acks(write))
 
 
 async def test_13_and_20_marker_releases_a_commit_whose_ack_was_lost(cluster):
@@ -110,7 +110,7 @@ async def test_13_and_20_marker_releases_a_commit_whose_ack_was_lost(cluster):
     await primary.wait_for_status(lambda status: len(status.held_set - status.applied_set) == 2)
     await replica.wait_until_held(primary)
     await replica.attach_to(primary, acking=True)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
 
     earlier_set = (await primary.engine.read_status()).held_set
     marker_set = await get_result(primary.engine.write_marker())
@@ -144,7 +144,7 @@ async def test_finite_ack_timeout_and_its_fallback_are_reported(cluster):
     await primary.engine.set_ack_count(1)
     status = await primary.engine.read_status()
     assert (status.ack_count, status.unsafe_settings) == (1, ())
-    assert await is_blocked(await primary.start_waiting_write("key"))
+    assert await primary.is_waiting_for_acks(await primary.start_waiting_write("key"))
 
 
 async def test_disabling_semi_sync_reports_success_and_is_counted(cluster):

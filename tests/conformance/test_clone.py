@@ -33,7 +33,9 @@ async def test_16_and_17_clone_outlives_its_agent_follows_the_rate_and_ends_the_
     await recipient.engine.disconnect()
     recipient.engine = recipient.engine_class(recipient.context)
     await recipient.engine.connect()
-    assert await is_blocked(recipient.start_task(recipient.engine.wait_for_exit()))
+    assert await is_blocked(
+        recipient.start_task(recipient.engine.wait_for_exit()), recipient.engine.read_clone_status
+    )
     assert not recipient.engine.has_complete_clone() and recipient.engine.read_start_sample() is None
     await recipient.engine.set_clone_rate(UNLIMITED_RATE)
     await get_result(recipient.engine.wait_for_exit())
@@ -66,7 +68,7 @@ async def test_19_waiting_commit_blocks_a_clone_until_it_is_released(cluster):
     )
     exit_task = recipient.start_task(recipient.engine.wait_for_exit())
     for _ in range(6):
-        assert await is_blocked(exit_task)
+        assert await is_blocked(exit_task, recipient.engine.read_clone_status)
     await primary.engine.set_gate(is_open=False)
     await primary.engine.set_ack_count(None)
     await primary.engine.set_ack_count(1)

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from ackctl.engines.interface import EngineError, ProcessState
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 
 async def test_01_shutdown_needs_a_permit_and_then_reports_success_without_acks(cluster):
@@ -15,7 +15,7 @@ async def test_01_shutdown_needs_a_permit_and_then_reports_success_without_acks(
     assert not primary.engine.has_stop_request()
     primary.send_signal(signal.SIGTERM)
     await wait_until(lambda: asyncio.to_thread(primary.engine_class(primary.context).has_stop_request))
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     assert primary.engine.get_process_state() is ProcessState.RUNNING
 
     primary.engine.permit_shutdown()
@@ -71,7 +71,7 @@ async def test_08_read_only_blocks_behind_a_waiting_commit_and_the_gate_does_not
     (primary,) = await cluster.start_members(0, ack_count=1)
     write = await primary.start_waiting_write("key")
     change = primary.start_task(primary.engine.set_read_only(is_read_only=True))
-    assert await is_blocked(change)
+    assert await primary.is_waiting_for_acks(change)
     await get_result(primary.engine.set_gate(is_open=False))
     assert not await get_result(write)
     change.cancel()
@@ -107,7 +107,7 @@ async def test_10_denied_replica_stays_out_until_it_is_allowed(cluster):
 
     write = await primary.start_waiting_write("key")
     assert (await replica.wait_for_status(lambda status: status.replication_error)).held_set == held_set
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     await primary.engine.set_allowed_replicas(frozenset({replica.name}))
     assert await get_result(write)
 
@@ -129,9 +129,10 @@ async def test_session_never_reaches_a_later_run(cluster):
 async def test_connect_cancels_the_blocked_operation_of_an_earlier_agent(cluster):
     (primary,) = await cluster.start_members(0, ack_count=1)
     await primary.start_waiting_write("key")
-    previous_engine, primary.engine = primary.engine, primary.engine_class(primary.context)
+    previous_engine = primary.engine
     change = primary.start_task(previous_engine.set_read_only(is_read_only=True))
-    assert await is_blocked(change)
+    assert await primary.is_waiting_for_acks(change)
+    primary.engine = primary.engine_class(primary.context)
     await get_result(primary.engine.connect())
     with pytest.raises(EngineError):
         await get_result(change)

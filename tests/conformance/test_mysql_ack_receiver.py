@@ -11,7 +11,7 @@ import pytest
 from ackctl.engines.mysql.connection.credentials import derive_password, get_replica_user
 from ackctl.engines.mysql.primary import ack_receiver
 from tests.support.batching_acker import connect_acker
-from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
+from tests.support.engine_cluster import APP_PASSWORD, QUIET_PERIOD, get_result, wait_until
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
@@ -68,7 +68,7 @@ async def test_partial_ack_does_not_block_the_acks_of_another(mysql_cluster):
     async with connect_acker(*await allow_acker(primary, replica), sends_acks=False, first_bytes=b"\x10"):
         await wait_until(lambda: primary.execute_as_root(IS_READING_QUERY))
         write = primary.start_task(primary.write_row("key"))
-        assert await is_blocked(write)
+        assert await primary.is_waiting_for_acks(write)
 
         async with asyncio.timeout(10):
             await primary.wait_for_status(lambda _: write.done())
@@ -118,7 +118,9 @@ async def test_replica_whose_ack_was_interrupted_replaces_an_acker_that_hangs(
     proxy.is_open.clear()
     # The primary requests no ack for a commit that the other replica has acked, and logs no unchanged row.
     while not await primary.execute_as_root(IS_READING_QUERY):
-        await is_blocked(primary.start_task(primary.write_row("split", uuid.uuid4().hex)))
+        await asyncio.wait(
+            [primary.start_task(primary.write_row("split", uuid.uuid4().hex))], timeout=QUIET_PERIOD
+        )
     await commit_row("interrupted")
     proxy.is_open.set()
     if is_agent_killed:
@@ -151,7 +153,7 @@ async def test_acker_that_blocks_reads_repeatedly_is_ignored_until_commits_need_
         proxy.is_open.clear()
         for _ in range(20):
             write = primary.start_task(primary.write_row("split", uuid.uuid4().hex))
-            if await is_blocked(write):
+            if await primary.is_waiting_for_acks(write):
                 await commit_row("interrupted")
                 return True
         return False
@@ -196,7 +198,7 @@ async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):
         return False
 
     await wait_until(kill_acker)
-    assert await is_blocked(await primary.start_waiting_write("key"))
+    assert await primary.is_waiting_for_acks(await primary.start_waiting_write("key"))
 
 
 async def test_foreign_acker_is_revoked_after_the_gate_has_closed_and_its_other_sessions_stay(mysql_cluster):

@@ -13,7 +13,7 @@ from asyncmy.errors import MySQLError
 from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -51,7 +51,7 @@ async def test_copy_of_a_data_directory_cannot_ack_and_is_reported(mysql_cluster
     await wait_for_receiver_error(copy, "Access denied")
     (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
     assert (warning.kind, replica.name in warning.message) == ("unmanaged_copy", True)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     password = derive_password(replica.context, "ackctl_replica_2").encode()
     paths = [path for path in copy.context.data_directory.iterdir() if path.is_file()]
     assert not [path for path in paths if password in path.read_bytes()]
@@ -94,7 +94,7 @@ async def test_reader_is_left_alone_and_foreign_acker_is_refused(mysql_cluster, 
         await replica.engine.set_allowed_replicas(frozenset())
         await wait_for_receiver_error(foreign, "Access denied")
         assert [await member.execute_as_root(query) for member in (primary, replica)] == thread_ids
-        assert await is_blocked(await primary.start_waiting_write("key"))
+        assert await primary.is_waiting_for_acks(await primary.start_waiting_write("key"))
 
 
 async def test_only_allowed_replicas_have_an_account(mysql_cluster):

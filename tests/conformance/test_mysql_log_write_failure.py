@@ -12,7 +12,7 @@ from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.engines.mysql.log import write_failure
 from ackctl.lab.tools import find_program
 from tests.conformance.test_mysql_donor import stall_thread
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -88,7 +88,9 @@ async def test_server_exits_after_a_failed_write_within_a_commit_group(primary):
     lock_condition = "processlist_info = 'FLUSH LOCAL BINARY LOGS'"
     await wait_until(functools.partial(count_rows, primary, "threads", lock_condition))
     await wait_until(
-        lambda: is_blocked(primary.start_task(primary.execute_as_root("SHOW BINARY LOG STATUS")))
+        lambda: primary.is_waiting_in_statement(
+            primary.start_task(primary.execute_as_root("SHOW BINARY LOG STATUS")), "SHOW BINARY LOG STATUS"
+        )
     )
     async with primary.open_root_session() as leader, fail_next_write(leader):
         primary.start_task(leader.execute("INSERT INTO app.items VALUES ('buffered', '')"))

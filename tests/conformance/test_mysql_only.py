@@ -9,7 +9,7 @@ import pytest
 
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -22,7 +22,7 @@ async def test_07_kill_does_not_end_the_wait(mysql_cluster, target):
         "SELECT id FROM performance_schema.processlist WHERE user = 'app'"
     )
     await primary.execute_as_root(f"KILL {target} {thread_id}")
-    assert await is_blocked(write) if target == "QUERY" else not await get_result(write)
+    assert await primary.is_waiting_for_acks(write) if target == "QUERY" else not await get_result(write)
     assert (await primary.engine.read_status()).has_waiting_commits
     await replica.attach_to(primary)
     await primary.wait_until_applied(primary)
@@ -62,16 +62,18 @@ async def test_12_replica_variable_has_no_effect_on_a_running_receiver(mysql_clu
     assert await get_result(primary.write_row("acked"))
     await replica.attach_to(primary, acking=False)
     await replica.execute_as_root("SET GLOBAL rpl_semi_sync_replica_enabled = ON")
-    assert await is_blocked(await primary.start_waiting_write("waiting"))
+    assert await primary.is_waiting_for_acks(await primary.start_waiting_write("waiting"))
 
 
 async def test_20_pending_rotation_blocks_markers_until_commits_are_released(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=1)
     await primary.start_waiting_write("key")
     held_set = (await primary.engine.read_status()).held_set
-    assert await is_blocked(primary.start_task(primary.execute_as_root("FLUSH LOCAL BINARY LOGS")))
+    assert await primary.is_waiting_in_statement(
+        primary.start_task(primary.execute_as_root("FLUSH LOCAL BINARY LOGS")), "FLUSH%"
+    )
     marker = primary.start_task(primary.engine.write_marker())
-    assert await is_blocked(marker)
+    assert await primary.is_waiting_for_acks(marker)
     assert (await get_result(primary.engine.read_status())).held_set == held_set
     await get_result(primary.engine.set_gate(is_open=False))
     await get_result(primary.engine.set_ack_count(None))
@@ -82,7 +84,7 @@ async def test_21_open_sessions_work_while_an_account_statement_blocks_logins(my
     (primary,) = await mysql_cluster.start_members(0, ack_count=1)
     statement = primary.start_task(primary.execute_as_root("CREATE USER auditor"))
     await primary.wait_for_status(lambda status: status.has_waiting_commits)
-    assert await is_blocked(primary.start_task(primary.read_row("key")))
+    assert await primary.is_waiting_for_acks(primary.start_task(primary.read_row("key")))
     await primary.wait_for_status(lambda status: status.are_logins_blocked)
     await get_result(primary.engine.set_gate(is_open=False))
     with pytest.raises(EngineError, match="Lost connection"):

@@ -123,7 +123,7 @@ async def test_call_that_wakes_late_between_the_two_assignments_is_not_refused(m
         with stall_thread(thread_id, "futex,restart_syscall"):
             await root.execute("UNLOCK TABLES")
             await wait_until(lambda: root.read_value("SELECT @@global.read_only"))
-            assert await is_blocked(demotion)
+            assert await is_blocked(demotion, lambda: root.read_value("SELECT @@global.read_only"))
         await get_result(demotion)
         error_code = None
         try:

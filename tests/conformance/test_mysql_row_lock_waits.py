@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from ackctl.engines.mysql.connection.sessions import StatementError
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 
 async def start_blocked_demotion(server, holder):
@@ -39,7 +39,7 @@ async def test_demotion_awaits_a_write_whose_blocker_can_commit(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     async with server.open_app_session() as holder:
         write, demotion = await start_blocked_demotion(server, holder)
-        assert await is_blocked(write)
+        assert await server.is_waiting_in_statement(write, "%items%")
         await holder.execute("COMMIT")
         await get_result(demotion)
         assert await get_result(write)

@@ -14,7 +14,7 @@ from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.option_check import find_option_error
 from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
-from tests.support.engine_cluster import APP_PASSWORD, get_result, is_blocked, wait_until
+from tests.support.engine_cluster import APP_PASSWORD, get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -76,7 +76,7 @@ async def test_commit_of_an_x_protocol_session_is_not_released(mysql_cluster, mo
             await primary.engine.set_gate(is_open=False)
             with pytest.raises(EngineError, match="X Protocol"):
                 await primary.engine.set_ack_count(None)
-            assert await is_blocked(write)
+            assert await primary.is_waiting_for_acks(write)
             # This is what the driver prevents: the closed gate has not disconnected the client.
             await primary.execute_as_root("SET GLOBAL rpl_semi_sync_source_enabled = OFF")
             assert await get_result(write) == X_STATEMENT_EXECUTE_OK

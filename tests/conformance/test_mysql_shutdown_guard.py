@@ -10,7 +10,7 @@ from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.lab.local.processes import is_process_alive
-from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 TIMED_QUERY = "SELECT /*+ MAX_EXECUTION_TIME(10) */ SLEEP(1000)"
 
@@ -30,14 +30,14 @@ async def test_no_statement_or_signal_releases_a_waiting_commit(mysql_cluster):
     for signal_number in (signal.SIGTERM, signal.SIGQUIT, signal.SIGUSR2):
         primary.send_signal(signal_number)
         guard.send_signal(signal_number)
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     assert is_process_alive(guard) and engine.get_process_state() is ProcessState.RUNNING
 
     guard.kill()
     (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
     assert "no shutdown guard" in warning.message
     assert not engine.begin_shutdown()
-    assert await is_blocked(write)
+    assert await primary.is_waiting_for_acks(write)
     await engine.stop()
     assert not await get_result(write)
     assert engine.get_process_state() is ProcessState.EXITED

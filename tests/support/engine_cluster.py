@@ -27,7 +27,7 @@ from tests.support.sim_cluster import RespClient
 TIMEOUT = 120.0
 POLL_INTERVAL = 0.01
 QUIET_PERIOD = 0.5
-"""How long an operation must stay incomplete to count as blocked."""
+"""The time in which a wrong release of a blocked operation would show."""
 UNLIMITED_RATE = 10**10
 APP_PASSWORD = "password-of-the-test-application"
 BOOTSTRAP_SCRIPT = f"""\
@@ -53,8 +53,14 @@ async def get_result(task: Awaitable):
     return await asyncio.wait_for(task, TIMEOUT)
 
 
-async def is_blocked(task: asyncio.Task) -> bool:
+async def is_blocked(task: asyncio.Task, shows_wait: Callable[[], Awaitable]) -> bool:
+    """Return whether `task` is incomplete once `shows_wait` is true. Load alone can delay a task too."""
+
+    async def is_decided():
+        return task.done() or await shows_wait()
+
     await asyncio.wait([task], timeout=QUIET_PERIOD)
+    await wait_until(is_decided)
     return not task.done()
 
 
@@ -102,6 +108,13 @@ class EngineInstance(ABC):
             lambda status: len(status.held_set) > held_count and status.has_waiting_commits
         )
         return write
+
+    async def has_waiting_commits(self) -> bool:
+        return (await self.engine.read_status()).has_waiting_commits
+
+    async def is_waiting_for_acks(self, task: asyncio.Task) -> bool:
+        """Return whether `task` is a commit that waits for acks, or is blocked behind one."""
+        return await is_blocked(task, self.has_waiting_commits)
 
     def send_signal(self, signal_number: int) -> None:
         os.kill(int((self.context.runtime_directory / self.pid_file_name).read_text()), signal_number)
@@ -221,6 +234,13 @@ class MysqlInstance(EngineInstance):
         """Return the first value of the last statement."""
         async with self.open_root_session() as session:
             return await session.read_value(statements, *parameters)
+
+    async def is_waiting_in_statement(self, task: asyncio.Task, pattern: str) -> bool:
+        """Return whether `task` is incomplete while the server runs a statement that is LIKE `pattern`."""
+        query = (
+            "SELECT COUNT(*) FROM performance_schema.processlist WHERE info LIKE %s AND id != CONNECTION_ID()"
+        )
+        return await is_blocked(task, lambda: self.execute_as_root(query, pattern))
 
     async def write_row(self, key: str, value: str = "value") -> bool:
         with contextlib.suppress(MySQLError, EngineError):
