@@ -226,17 +226,20 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
             workers = await session.execute(
                 "SELECT thread_os_id AS id FROM performance_schema.threads WHERE name LIKE '%replica_worker'"
             )
-            has_log_threads = await session.read_value("SELECT @@innodb_log_writer_threads + 0")
+            has_log_threads = await session.read_value(
+                "SELECT variable_value = 'ON' FROM performance_schema.global_variables "
+                "WHERE variable_name = 'innodb_log_writer_threads'"
+            )
         return has_log_threads, {os.sched_getscheduler(worker["id"]) for worker in workers}
 
     default_settings = await read_settings()
-    assert default_settings[1] == {os.SCHED_OTHER}
-    # MySQL 9 derives the default from the number of CPUs.
-    assert default_settings[0] or not (await replica.engine.read_status()).engine_version.startswith("8.")
+    assert default_settings == (1, {os.SCHED_OTHER})
     async with replica.open_root_session() as lock_holder:
         await lock_holder.execute("LOCK TABLES app.items READ LOCAL")
         assert await primary.write_row("first") and await primary.write_row("second")
-        await wait_until(read_settings, lambda settings: settings == (0, {os.SCHED_BATCH}))
+        await wait_until(read_settings, lambda settings: settings[1] == {os.SCHED_BATCH})
+        # Without log writer threads, a large transaction can deadlock the checkpointer.
+        assert await read_settings() == (1, {os.SCHED_BATCH})
         if end == "timeout":
             monkeypatch.setattr("ackctl.engines.mysql.replica.backlog_tuning.HOLD_DURATION", 0.0)
             await replica.engine.read_status()
@@ -247,6 +250,7 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
         await replica.engine.set_read_only(is_read_only=False)
     elif end == "agent_restart":
         await replica.engine.disconnect()
+        await replica.execute_as_root("SET GLOBAL innodb_log_writer_threads = OFF")
         await replica.engine.connect()
     await wait_until(read_settings, lambda settings: settings == default_settings)
 

@@ -67,7 +67,7 @@ SMALL_FOOTPRINT_OPTIONS = {
     "innodb_read_io_threads": "2",
     "innodb_write_io_threads": "2",
     "innodb_purge_threads": "1",
-    # innodb_log_writer_threads = OFF also ends the spinning, but at times stalls every commit for 100 ms.
+    # innodb_log_writer_threads = OFF also ends the spinning, but can deadlock the redo log.
     "innodb_log_spin_cpu_pct_hwm": "0",
     "replica_parallel_workers": "32",
     "table_open_cache": "400",

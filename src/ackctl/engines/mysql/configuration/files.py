@@ -65,6 +65,8 @@ FOREIGN_KEY_VERIFICATION_VIEW = "ackctl.foreign_keys_verified"
 TRUSTED_CREATORS_OPTION = "log_bin_trust_function_creators"
 """With OFF, a trigger or function needs SUPER. That protects only a log in the format STATEMENT."""
 
+LOG_WRITER_THREADS = "innodb_log_writer_threads"
+
 DEFAULT_OPTIONS = {
     TRUSTED_CREATORS_OPTION: "ON",
     f"loose_{NATIVE_FOREIGN_KEYS}": "ON",
@@ -76,6 +78,8 @@ DEFAULT_OPTIONS = {
     "clone_donor_timeout_after_network_failure": "30",
     # A clone and a restart load the listed pages before they serve.
     "innodb_buffer_pool_dump_pct": "100",
+    # Without them the checkpointer writes redo itself, and then waits for ever for its own checkpoint.
+    LOG_WRITER_THREADS: "ON",
     "max_connections": "1000",
     # A demotion must assume that a CALL with this many transactions, including SELECTs, has committed.
     "performance_schema_events_transactions_history_size": "100",

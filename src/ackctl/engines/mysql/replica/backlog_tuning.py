@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from ackctl.engines.interface import InstanceContext
-from ackctl.engines.mysql.configuration.files import get_user_options
+from ackctl.engines.mysql.configuration.files import LOG_WRITER_THREADS, is_option_declared
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -29,10 +29,7 @@ _WORKERS_QUERY = (
 
 
 class BacklogTuner:
-    """Valid for one run of the server.
-
-    Without log writer threads a commit on 8.4 can stall for 100 ms, so a primary has the server's default.
-    """
+    """Valid for one run of the server."""
 
     def __init__(
         self,
@@ -64,11 +61,9 @@ class BacklogTuner:
 
     async def apply_settings(self, session: Session, *, is_tuned: bool) -> None:
         was_tuned, self._is_tuned = self._is_tuned, None
-        declared_names = {name.removeprefix("loose_") for name in get_user_options(self._context)}
-        if was_tuned != is_tuned and "innodb_log_writer_threads" not in declared_names:
-            await session.execute(
-                f"SET GLOBAL innodb_log_writer_threads = {'OFF' if is_tuned else 'DEFAULT'}"
-            )
+        if was_tuned is None and not is_option_declared(self._context, LOG_WRITER_THREADS):
+            # A running server can lack them through an earlier agent's tuning, or the default of MySQL 9.
+            await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
         if hasattr(os, "SCHED_BATCH") and (process := self._find_process()):
             await set_worker_policy(session, process.pid, is_batch=is_tuned)
         self._is_tuned = is_tuned
