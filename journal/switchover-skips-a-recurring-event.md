@@ -1,6 +1,6 @@
 # A switchover skipped a recurring event
 
-**Found by** an independent test of clients (a model). **Partly fixed.**
+**Found by** an independent test of clients (a model).
 
 **Symptom.** A daily event that was due during a switchover did not run that day, with no warning.
 
@@ -16,9 +16,8 @@ A failover, a closed gate and an ignored event still skipped runs in silence. Th
 `ackctl.event_progress`, and each start of a scheduler reports the events that were due since then. That record can lag a run by a second,
 so it cannot justify a repetition.
 
-**What stays.** Those runs are reported, but not made up for. A run that a failover interrupts after it was recorded is not reported.
+**What stays.** Those runs were only reported until [they were made up](missed-event-runs.md). A run that a failover interrupts after it was recorded is not reported.
 
 **Cost.** A switchover begins up to 30 s later, or after the event's end. A cluster with recurring events has one more table, and up to one more commit per second.
 
 **Tests.** `tests/conformance/test_mysql_event_handover.py` and `test_due_event_blocks_a_demotion`.
-`test_recurring_event_that_is_due_during_a_switchover_runs`, an expected failure, shows what stays.

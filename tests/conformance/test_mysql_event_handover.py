@@ -5,7 +5,6 @@ import re
 import pytest
 
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.known_issues import mark_known_issue
 
 
 async def test_former_primary_does_not_run_an_event_that_became_due_under_another_one(mysql_cluster):
@@ -47,7 +46,6 @@ async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
     assert await server.read_row("credit") == "1"
 
 
-@mark_known_issue("MySQL schedules a recurring event from the start of its scheduler")
 async def test_recurring_event_that_is_due_during_a_switchover_runs(mysql_cluster):
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     await server.engine.set_read_only(is_read_only=True)
@@ -63,7 +61,7 @@ async def test_recurring_event_that_is_due_during_a_switchover_runs(mysql_cluste
 
 
 async def test_event_that_a_switchover_would_skip_is_found(mysql_cluster, monkeypatch):
-    monkeypatch.setattr("ackctl.engines.mysql.server.events.DUE_EVENT_WINDOW", 120)
+    monkeypatch.setattr("ackctl.engines.mysql.primary.scheduled_events.scheduler.DUE_EVENT_WINDOW", 120)
     (server,) = await mysql_cluster.start_members(0, ack_count=None)
     await wait_until(lambda: server.execute_as_root("SELECT @@event_scheduler = 'ON'"))
     for interval, start_delay, is_due in [

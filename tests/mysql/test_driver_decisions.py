@@ -3,8 +3,8 @@
 import pytest
 
 from ackctl.engines.mysql.checks.effective_settings import create_report
+from ackctl.engines.mysql.primary.scheduled_events.statuses import Event, decide_event_status
 from ackctl.engines.mysql.server.dump_threads import DumpThread, classify_threads
-from ackctl.engines.mysql.server.events import Event, decide_event_status
 
 
 @pytest.mark.parametrize(

@@ -35,9 +35,9 @@ from ackctl.engines.mysql.encryption.error_log import ensure_row_filter, has_enc
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
 from ackctl.engines.mysql.primary import allow_list
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.primary.scheduled_events.scheduler import EventScheduler
 from ackctl.engines.mysql.replica import replication
 from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
-from ackctl.engines.mysql.server.events import EventScheduler
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.upgrade import read_program_version

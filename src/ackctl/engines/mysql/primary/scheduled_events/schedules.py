@@ -3,7 +3,7 @@
 import calendar
 import re
 from collections.abc import Collection, Iterator
-from datetime import datetime
+from datetime import datetime, timedelta
 
 from msgspec import Struct
 
@@ -19,7 +19,8 @@ _MONTHS_BY_UNIT = {"MONTH": (1, 12), "QUARTER": (3,), "YEAR": (12,)}
 _MAX_MONTH_SECONDS = 31 * 86_400
 _QUERY = """
     SELECT event_schema AS schema_name, event_name AS name, interval_value AS value, interval_field AS unit,
-        starts AS starts, ends AS ends, CONVERT_TZ(UTC_TIMESTAMP(), '+00:00', time_zone) AS now
+        starts AS starts, ends AS ends, CONVERT_TZ(UTC_TIMESTAMP(), '+00:00', time_zone) AS now,
+        time_zone AS time_zone, UNIX_TIMESTAMP() AS read_at
         FROM information_schema.events WHERE status = 'ENABLED' AND event_type = 'RECURRING'
 """
 
@@ -34,6 +35,9 @@ class Schedule(Struct, frozen=True, kw_only=True):
     starts: datetime
     ends: datetime | None
     now: datetime
+    time_zone: str = "+00:00"
+    read_at: int = 0
+    """`now` in seconds since the epoch."""
 
     def _count_units(self, factors: Collection[int]) -> int:
         counts = map(int, reversed(re.findall("[0-9]+", self.value)))
@@ -72,6 +76,22 @@ class Schedule(Struct, frozen=True, kw_only=True):
 
 async def read_schedules(session: Session) -> list[Schedule]:
     return [Schedule(**row) for row in await session.execute(_QUERY) if row["now"] and row["starts"]]
+
+
+async def find_first_run(session: Session, schedule: Schedule, after: int, until: int) -> int | None:
+    """Return the time of the first run in (`after`, `until`]. The session's time zone must be UTC.
+
+    A delay differs from the elapsed time if the zone's offset has changed since, so MySQL converts each run.
+    """
+    for delay in schedule.iterate_delays(after + 1 - schedule.read_at, until - schedule.read_at):
+        due_at = await session.read_value(
+            "SELECT UNIX_TIMESTAMP(CONVERT_TZ(%s, %s, '+00:00')) DIV 1",
+            schedule.now + timedelta(seconds=delay),
+            schedule.time_zone,
+        )
+        if after < due_at <= until:
+            return int(due_at)
+    return None
 
 
 def find_awaited_schedule(schedules: Collection[Schedule], window: int) -> Schedule | None:
