@@ -14,3 +14,5 @@ Setting them in the init file was rejected: the refused login is what reveals an
 `CREATE USER` finds them in the cache, and `FLUSH PRIVILEGES` would take the agent's own privileges, so no repair was built.
 
 **Tests.** `tests/conformance/test_mysql_system_schema_dump.py`, with the open cases as expected failures.
+
+**Later.** [`root.cnf` is now restricted](restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.

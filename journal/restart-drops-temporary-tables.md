@@ -1,4 +1,4 @@
-# A restarted replica writes a temporary table's rows to another table (open)
+# A restarted replica writes a temporary table's rows to another table
 
 **Found by** reading MySQL's limits (a model), and reproduced on 8.4 and 9.x.
 
@@ -12,3 +12,5 @@ Only the count `Replica_open_temp_tables` remains. Marking each replica that res
 no copy that can be promoted. It would also miss a new clone.
 
 **Test.** `test_statement_on_a_temporary_table_changes_no_other_table_after_a_restart` is expected to fail.
+
+**Later.** [`root.cnf` is now restricted](restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.

@@ -1,4 +1,4 @@
-# A crash just after a rotation loses a key of a shared keyring (open)
+# A crash just after a rotation loses a key of a shared keyring
 
 **Found by** an independent test of the operator's tools (a model).
 
@@ -18,3 +18,5 @@ Refusing the adoption would leave such servers without the agent's copy, so that
 `ackctl restart` ends the sharing.
 
 **Test.** `tests/conformance/test_mysql_shared_keyring.py` (`xfail`)
+
+**Later.** [`root.cnf` is now restricted](restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.

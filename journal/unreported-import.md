@@ -1,4 +1,4 @@
-# An import is lost if the primary fails before its next report (open)
+# An import is lost if the primary fails before its next report
 
 **Found by** the developer of [the check for imports](imported-gtids.md) (a model).
 
@@ -20,3 +20,5 @@ An operator's permit for every unread primary was rejected, because it would blo
 **Why the failover stays.** Before the poll, the planner's inputs equal those of a failover without an import. Create dumps with `--set-gtid-purged=OFF`, so that their rows are replicated.
 
 **Tests.** `tests/scenarios/test_mysql_unreported_import.py`, `tests/agent/test_import_report.py`, `tests/protocol/test_export_confirmation.py`, and an expected failure in `tests/protocol/test_last_reports.py`.
+
+**Later.** [`root.cnf` is now restricted](restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.
