@@ -8,7 +8,7 @@ import pytest
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.formats import keyring_file
 from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
-from tests.support.known_issues import mark_known_issue
+from tests.support.syscall_guard import inject_guard_fault
 
 pytestmark = pytest.mark.mysql
 
@@ -64,11 +64,7 @@ async def test_server_is_failed_until_its_keys_are_saved(primary):
     await assert_row_survives_restart(primary)
 
 
-@mark_known_issue("without chattr +S, MySQL uses a new key before anything can sync it", raises=EngineError)
-async def test_power_loss_just_after_a_rotation_loses_no_key(primary):
-    await primary.engine.disconnect()
-    synced_content = primary.context.keyring_path.read_bytes()
-    await primary.execute_as_root(ROTATION)
-    await primary.engine.stop()
-    primary.context.keyring_path.write_bytes(synced_content)
+async def test_rotation_fails_if_the_backups_directory_entry_cannot_be_synced(primary):
+    with inject_guard_fault(primary, "fsync:error=EIO"), pytest.raises(EngineError, match="3185"):
+        await primary.execute_as_root(ROTATION)
     await assert_row_survives_restart(primary)

@@ -34,11 +34,7 @@ async def test_no_statement_or_signal_releases_a_waiting_commit(mysql_cluster):
     assert is_process_alive(guard) and engine.get_process_state() is ProcessState.RUNNING
 
     guard.kill()
-    (warning,) = (await primary.wait_for_status(lambda status: status.warnings)).warnings
-    assert "no shutdown guard" in warning.message
-    assert not engine.begin_shutdown()
-    assert await primary.is_waiting_for_acks(write)
-    await engine.stop()
+    await get_result(engine.wait_for_exit())
     assert not await get_result(write)
     assert engine.get_process_state() is ProcessState.EXITED
 

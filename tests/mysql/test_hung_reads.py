@@ -17,8 +17,8 @@ from ackctl.engines.mysql.checks.renumbered_rows import _list_logs
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
 from ackctl.engines.mysql.server.process import ServerProcess
-from ackctl.engines.mysql.server.signal_filter import THREAD_FILE_NAME
 from ackctl.engines.mysql.status import _read_log_number
+from ackctl.engines.mysql.syscall_guard.settings import THREAD_FILE_NAME
 from tests.support.known_issues import mark_known_issue
 
 DATA_ERROR = b"2027-01-09T06:02:10.434979Z 0 [ERROR] [MY-012226] [InnoDB] no key\n"

@@ -242,6 +242,14 @@ class Engine(ABC):
         """Return, once, why the driver has killed the process by itself."""
         return None
 
+    async def watch_guard(self, add_notice: Callable[[str, str], None]) -> None:
+        """Until cancelled, report the events of the process's guard, and kill the process if that hangs."""
+        await asyncio.Event().wait()
+
+    async def examine_exit(self, add_notice: Callable[[str, str], None]) -> None:
+        """Report the last events of the guard of a process that has exited. Call before the next start."""
+        return
+
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""
         return f"see its log in {self.context.runtime_directory}"

@@ -158,6 +158,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Why no clone of this instance can succeed."""
     lacks_shutdown_guard: bool = False
     """A signal can shut the process down, which reports success for the commits that wait for acks."""
+    lacks_syscall_guard: bool = False
+    """The process runs without the hooks of its agent's release, which only a restart adds."""
     may_omit_data: bool = False
     """It has data that a clone omits, so its sets prove nothing. The previous field names it."""
     error: str | None = None

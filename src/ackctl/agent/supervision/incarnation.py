@@ -469,6 +469,7 @@ class IncarnationMonitor:
             preparation_error=preparation_error,
             settings=status.settings,
             lacks_shutdown_guard=status.lacks_shutdown_guard,
+            lacks_syscall_guard=status.lacks_syscall_guard,
             has_pending_passwords=instance.engine.has_pending_passwords(),
             clone_precondition_error=status.omitted_data_error
             or instance.engine.get_clone_precondition_error(),

@@ -156,6 +156,7 @@ class Supervisor:
     async def _start_process(self) -> None:
         instance = self._instance
         instance.detect_unordered_shutdown()
+        await instance.engine.examine_exit(instance.add_notice)
         if incarnation := instance.state_file.current.incarnation:
             instance.position_file.expire_continuity()
             instance.add_notice("restart", f"incarnation {incarnation} exited; restarting it fenced")
@@ -205,6 +206,7 @@ class Supervisor:
         tasks = [
             asyncio.create_task(IncarnationMonitor(instance).run()),
             asyncio.create_task(instance.engine.wait_for_exit()),
+            asyncio.create_task(instance.engine.watch_guard(instance.add_notice)),
             asyncio.create_task(instance.log_directories.renew_stamps_forever()),
         ]
         try:

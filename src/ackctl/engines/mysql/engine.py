@@ -189,6 +189,13 @@ class MysqlEngine(Engine):
     async def wait_for_exit(self) -> None:
         await self._process.wait_for_exit()
 
+    async def watch_guard(self, add_notice: Callable[[str, str], None]) -> None:
+        self._kill_server(await self._process.guard_monitor.wait_for_hang(add_notice))
+        await self.wait_for_exit()
+
+    async def examine_exit(self, add_notice: Callable[[str, str], None]) -> None:
+        await self._process.guard_monitor.read_final_report(add_notice)
+
     async def connect(self) -> None:
         await self.disconnect()
         if self.get_process_state() in (ProcessState.EXITED, ProcessState.SHUT_DOWN):
@@ -369,6 +376,7 @@ class MysqlEngine(Engine):
             status,
             settings=settings,
             lacks_shutdown_guard=self._process.guard.read_guarded_pid() is None,
+            lacks_syscall_guard=not self._process.guard.is_current(self._find_pid()),
             commit_histogram=commit_reader.histogram,
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
             omitted_data_error=connection.maintenance.omitted_data.error,
@@ -384,6 +392,7 @@ class MysqlEngine(Engine):
 
     def declare_secrets(self, secrets: tuple[str, ...]) -> None:
         secret_file.declare_secrets(self.context, secrets)
+        self._process.guard_monitor.update_passwords()
         self._declared_secrets = secrets
 
     def has_pending_passwords(self) -> bool:

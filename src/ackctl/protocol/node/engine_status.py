@@ -39,6 +39,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """Names data that a clone leaves out, although it copies the GTIDs that wrote it."""
     lacks_shutdown_guard: bool = False
     """A signal can shut the process down, which reports success for the commits that wait for acks."""
+    lacks_syscall_guard: bool = False
+    """The process runs without the hooks of this release's guard, which only a restart adds."""
     is_gate_open: bool
     is_read_only: bool
     keeps_readers: bool | None = None

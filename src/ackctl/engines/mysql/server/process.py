@@ -25,7 +25,9 @@ from ackctl.engines.mysql.configuration.imported import (
 from ackctl.engines.mysql.configuration.keyring import get_linked_program, prepare_keyring
 from ackctl.engines.mysql.connection.redaction import redact_applier_error
 from ackctl.engines.mysql.connection.sessions import SOCKET_NAME, StatementError
-from ackctl.engines.mysql.server.shutdown_guard import ShutdownGuard
+from ackctl.engines.mysql.server import guard_command
+from ackctl.engines.mysql.server.guard_client import GuardClient
+from ackctl.engines.mysql.server.guard_monitor import GuardMonitor
 from ackctl.engines.mysql.server.upgrade import RecoveryRun, find_plugin_directory, prepare_recovery_run
 from ackctl.engines.page_cache import is_range_readable
 from ackctl.engines.process_exit import has_process_exited
@@ -73,7 +75,8 @@ class ServerProcess:
         self._error_log_offset = (
             imported_server.error_log_offset if imported_server and has_original_log else 0
         )
-        self.guard = ShutdownGuard(self._directory)
+        self.guard = GuardClient(self._directory)
+        self.guard_monitor = GuardMonitor(context, self.find_process)
         self._has_logged_shutdown = self._has_completed_shutdown = self._has_aborted = False
         self._is_ready = False
         self._storage_error: str | None = None
@@ -111,8 +114,10 @@ class ServerProcess:
         command = [*self.get_command(program), *arguments]
         if self._plugin_directory and not get_linked_program(self._context):
             command.append(f"--plugin-dir={self._plugin_directory}")
+        environment = {**MALLOC_ENVIRONMENT, **os.environ}
         if is_guarded:
-            command = self.guard.wrap_command(command)
+            command = guard_command.wrap_command(command)
+            environment |= guard_command.create_environment(self._context)
         with contextlib.suppress(FileNotFoundError):
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
@@ -126,7 +131,7 @@ class ServerProcess:
             child = subprocess.Popen(
                 ["/bin/sh", "-c", f'echo $$ > {PID_FILE_NAME} && exec "$@"', "sh", *command],
                 cwd=self._directory,
-                env={**MALLOC_ENVIRONMENT, **os.environ},
+                env=environment,
                 stdin=subprocess.DEVNULL,
                 stdout=error_log,
                 stderr=error_log,
@@ -226,6 +231,8 @@ class ServerProcess:
         while self.find_process():
             self.send_signal(signal.SIGKILL)
             await self.wait_for_exit()
+            # The guard keeps files of the instance's volumes open.
+            await self.guard_monitor.wait_for_exit()
 
     def send_signal(self, signal_number: int) -> None:
         with self._open_pidfd() as pidfd, contextlib.suppress(ProcessLookupError):

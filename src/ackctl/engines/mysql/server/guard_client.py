@@ -1,33 +1,36 @@
-"""The driver's side of `signal_filter`. It also works for a server that an earlier agent started."""
+"""The files through which the driver controls a guard, also one that an earlier release has started."""
 
 import contextlib
 import os
 import re
 import signal
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from ackctl.engines.mysql.server import signal_filter
+from ackctl.engines.mysql.syscall_guard import settings
 
 _SHUTDOWN_SIGNAL_MASK = sum(1 << (number - 1) for number in (signal.SIGTERM, signal.SIGQUIT, signal.SIGUSR2))
 _PENDING_MASK_PATTERN = re.compile(rb"(?:Sig|Shd)Pnd:\s*(\w+)")
 """SHUTDOWN signals the thread, and `kill` the process."""
 
 
-class ShutdownGuard:
+class GuardClient:
     def __init__(self, runtime_directory: Path) -> None:
         self._directory = runtime_directory
-        self._thread_path = runtime_directory / signal_filter.THREAD_FILE_NAME
-        self._fifo_path = runtime_directory / signal_filter.FIFO_NAME
-
-    def wrap_command(self, command: list[str]) -> list[str]:
-        return [sys.executable, "-I", "-S", signal_filter.__file__, str(self._directory), *command]
+        self._thread_path = runtime_directory / settings.THREAD_FILE_NAME
+        self._fifo_path = runtime_directory / settings.FIFO_NAME
 
     def remove_files(self) -> None:
         """Call before each start, and for a server that something else has started."""
-        self._thread_path.unlink(missing_ok=True)
-        self._fifo_path.unlink(missing_ok=True)
+        for name in settings.FILE_NAMES:
+            (self._directory / name).unlink(missing_ok=True)
+
+    def is_current(self, server_pid: int | None) -> bool:
+        """Return whether the process runs under a guard with every hook of this release."""
+        with contextlib.suppress(OSError):
+            pid, version = map(int, os.readlink(self._directory / settings.VERSION_FILE_NAME).split("/"))
+            return pid == server_pid == self.read_guarded_pid() and version >= settings.GUARD_VERSION
+        return False
 
     def read_guarded_pid(self) -> int | None:
         """Return the process, running or not, that has been unable to begin a shutdown."""

@@ -1,0 +1,86 @@
+"""The threads that serve the suspended calls. A hook that blocks delays only its own call."""
+
+import contextlib
+import os
+import threading
+from collections.abc import Callable
+
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.hooks import create_file_hooks, create_statement_hooks
+from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError, SuspendedCall, get_architecture
+from ackctl.engines.mysql.syscall_guard.server import GuardedServer
+from ackctl.engines.mysql.syscall_guard.settings import VERSION_FILE_NAME
+from ackctl.engines.mysql.syscall_guard.shutdown import ShutdownHook
+from ackctl.engines.mysql.syscall_guard.spills import SpillHook
+
+_MAX_IDLE_THREAD_COUNT = 3
+"""Each call wakes every idle thread inside the kernel."""
+
+
+class Dispatcher:
+    def __init__(self, server: GuardedServer, listener: int, supervised_descriptors: range) -> None:
+        self._server = server
+        self._listener = listener
+        self.shutdown_hook = ShutdownHook(server)
+        spill_hook = SpillHook(server, supervised_descriptors)
+        self._file_hooks = (spill_hook, *create_file_hooks(server))
+        self._statement_hooks = create_statement_hooks(server)
+        architecture = get_architecture()
+        self._handlers: dict[int, Callable[[SuspendedCall], None]] = {
+            architecture.openat: self._handle_creation,
+            architecture.write: spill_hook.handle_write,
+            architecture.read: spill_hook.handle_read,
+            architecture.close: spill_hook.handle_close,
+        }
+        self._lock = threading.Lock()
+        self._idle_thread_count = 0
+
+    def start_thread(self) -> None:
+        threading.Thread(target=self._serve_calls, daemon=True).start()
+
+    def _serve_calls(self) -> None:
+        try:
+            while self._idle_thread_count < _MAX_IDLE_THREAD_COUNT:
+                with contextlib.suppress(CallCancelledError):
+                    self._serve_call(self._receive_call())
+        except BaseException as error:
+            self._server.kill(f"a hook has failed with {error!r}")
+
+    def _receive_call(self) -> SuspendedCall:
+        with self._lock:
+            self._idle_thread_count += 1
+        try:
+            return SuspendedCall(self._listener)
+        finally:
+            with self._lock:
+                self._idle_thread_count -= 1
+
+    def _serve_call(self, call: SuspendedCall) -> None:
+        if not self._idle_thread_count:
+            # At the limit of threads, the next call waits for this one.
+            with contextlib.suppress(RuntimeError):
+                self.start_thread()
+        if handle_call := self._handlers.get(call.number):
+            handle_call(call)
+            if not call.is_answered:
+                call.resume()
+        else:
+            self.shutdown_hook.handle_signal_wait(call)
+
+    def _handle_creation(self, call: SuspendedCall) -> None:
+        server = self._server
+        try:
+            creation = FileCreation(call)
+        except PermissionError:
+            # The program is not dumpable, so this run has no hooks.
+            with contextlib.suppress(OSError):
+                os.unlink(os.path.join(server.settings.runtime_directory, VERSION_FILE_NAME))
+            return
+        except OSError:
+            call.check_pending()
+            raise
+        is_managed = server.has_started and not server.may_shut_down
+        for hook in self._file_hooks + (self._statement_hooks if is_managed else ()):
+            hook.handle_creation(creation)
+            if call.is_answered:
+                break

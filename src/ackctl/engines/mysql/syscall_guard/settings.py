@@ -1,0 +1,35 @@
+"""What the driver and the guard share: the guard's input, and its files in the runtime directory."""
+
+from typing import NamedTuple
+
+GUARD_VERSION = 1
+"""Raise it when a server must restart to get a new or corrected hook."""
+
+SETTINGS_VARIABLE = "ACKCTL_GUARD_SETTINGS"
+"""Holds `GuardSettings` as a JSON array. Unlike arguments, the environment is hidden from other users."""
+
+THREAD_FILE_NAME = "guarded-thread"
+"""A link to `PID/task/TID` of the signal thread, from its suspension until a shutdown is permitted."""
+FIFO_NAME = "shutdown-permit"
+"""The guard is its only reader. Any byte permits a shutdown for the rest of the run."""
+VERSION_FILE_NAME = "guard-version"
+"""A link to `PID/GUARD_VERSION`, which exists only if the hooks work for the server with that PID."""
+SOCKET_NAME = "guard.sock"
+"""Each connection sends a probe as one line of JSON, and receives a report."""
+FINAL_REPORT_NAME = "guard-report.json"
+"""Empty until the server has exited."""
+FILE_NAMES = (THREAD_FILE_NAME, FIFO_NAME, VERSION_FILE_NAME, SOCKET_NAME, FINAL_REPORT_NAME)
+
+
+class GuardSettings(NamedTuple):
+    runtime_directory: str
+    server_socket_name: str
+    user: str
+    passwords: list[str]
+    """The candidates for the login of `user`. Each probe replaces them."""
+    log_base: str
+    relay_log_base: str
+    keyring_path: str
+    log_cache_size: int
+    """The value of binlog_cache_size."""
+    open_files_limit: int

@@ -1,0 +1,121 @@
+"""The life of the guard process: its death, its suspension, an upgrade and the agent's absence."""
+
+import asyncio
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+import ackctl
+from ackctl.engines.interface import ProcessState
+from ackctl.engines.mysql import syscall_guard
+from ackctl.engines.mysql.engine import MysqlEngine
+from ackctl.engines.mysql.server import guard_command, guard_monitor
+from ackctl.lab.local.processes import is_process_alive
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
+from tests.support.syscall_guard import find_guard, is_in_suspended_call, read_final_notices, watch_guard
+
+pytestmark = pytest.mark.mysql
+
+LARGE_VALUE = "x" * 3_000_000
+
+
+async def wait_for_exit(process):
+    await wait_until(lambda: asyncio.to_thread(is_process_alive, process), lambda is_alive: not is_alive)
+
+
+async def test_death_of_the_guard_kills_the_server_without_an_agent(series_cluster):
+    (primary,) = await series_cluster.start_members(0, ack_count=1)
+    write = await primary.start_waiting_write("key")
+    assert not (await primary.engine.read_status()).lacks_syscall_guard
+    await primary.engine.disconnect()
+    find_guard(primary).kill()
+    await get_result(primary.engine.wait_for_exit())
+    assert not await get_result(write)
+    assert primary.engine.get_process_state() is ProcessState.EXITED
+    assert [kind for kind, _ in await read_final_notices(MysqlEngine(primary.context))] == ["guard_lost"]
+    await primary.start_process()
+    assert not (await primary.engine.read_status()).lacks_syscall_guard
+
+
+async def test_stopped_guard_delays_no_ordinary_commit_and_gets_its_server_killed(series_cluster):
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
+    guard = find_guard(primary)
+    async with primary.open_app_session() as session:
+        # This session keeps its cache file.
+        await session.execute("INSERT INTO items VALUES ('large', %s)", LARGE_VALUE)
+        guard.suspend()
+        for index in range(100):
+            await get_result(session.execute("INSERT INTO items VALUES (%s, '')", index))
+    rotation = primary.start_task(primary.execute_as_root("FLUSH LOCAL BINARY LOGS"))
+    await wait_until(lambda: asyncio.to_thread(is_in_suspended_call, primary, "openat"))
+    write = primary.start_task(primary.write_row("behind the rotation"))
+    watch_guard(primary)
+    await get_result(primary.engine.wait_for_exit())
+    assert "its guard has not answered" in primary.engine.pop_kill_cause()
+    assert not await get_result(write)
+    assert (await asyncio.gather(rotation, return_exceptions=True))[0] is not None
+    await wait_for_exit(guard)
+
+
+async def test_server_that_is_stopped_with_its_guard_is_not_killed(mysql_cluster, monkeypatch):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    server, guard = primary.engine.find_process(), find_guard(primary)
+    server.suspend()
+    await wait_until(lambda: asyncio.to_thread(server.status), lambda status: status == "stopped")
+    guard.suspend()
+    monkeypatch.setattr(guard_monitor, "PROBE_INTERVAL", 0.001)
+    watch = primary.start_task(primary.engine.watch_guard(print))
+    assert await is_blocked(watch)
+    watch.cancel()
+    guard.resume()
+    server.resume()
+    assert await primary.write_row("key", LARGE_VALUE)
+
+
+async def test_interrupted_calls_damage_no_transaction(series_cluster):
+    """SIGSTOP cancels each suspended call, which its thread repeats after SIGCONT."""
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    values = [os.urandom(1_200_000).hex() for _ in range(12)]
+
+    async def write_rows(first_index):
+        for index in range(first_index, len(values), 3):
+            assert await primary.write_row(str(index), values[index])
+            await primary.execute_as_root("FLUSH LOCAL BINARY LOGS")
+
+    writes = primary.start_task(asyncio.wait_for(asyncio.gather(*map(write_rows, range(3))), 300))
+    while not writes.done():
+        primary.send_signal(signal.SIGSTOP)
+        primary.send_signal(signal.SIGCONT)
+        await asyncio.sleep(0.001)
+    await writes
+    await replica.wait_until_applied(primary)
+    for index, value in enumerate(values):
+        assert await replica.read_row(str(index)) == value
+
+
+async def test_guard_without_privileges_outlives_its_package(mysql_cluster, tmp_path, monkeypatch):
+    package_path = tmp_path / "site-packages" / "ackctl"
+    shutil.copytree(Path(ackctl.__file__).parent, package_path)
+    monkeypatch.setattr(syscall_guard, "__file__", str(package_path / "engines/mysql/syscall_guard/x"))
+    launcher = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    wrap_command = guard_command.wrap_command
+    monkeypatch.setattr(guard_command, "wrap_command", lambda command: launcher + wrap_command(command))
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    guard = find_guard(primary)
+    assert guard.cmdline()[0] == sys.executable and str(package_path) in " ".join(guard.cmdline())
+    assert "CapEff:\t0000000000000000" in Path(f"/proc/{guard.pid}/status").read_text()
+    shutil.rmtree(package_path)
+    await primary.engine.disconnect()
+    await primary.execute_as_root("FLUSH LOCAL LOGS; CREATE TABLE app.other (id INT PRIMARY KEY)")
+    assert await primary.write_row("key", LARGE_VALUE)
+    primary.engine = MysqlEngine(primary.context)
+    await primary.engine.connect()
+    assert not (await primary.engine.read_status()).lacks_syscall_guard
+    await primary.shut_down_process()
+    await wait_for_exit(guard)
+    assert await read_final_notices(primary.engine) == []
