@@ -11,10 +11,15 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from ackctl.controller.agents import host_stream
 from ackctl.controller.agents.host_stream import HostStream
 from ackctl.controller.clock import MAX_TICK_DURATION, STALL_DURATION, RunningClock
+from ackctl.controller.http.status import Assessment
+from ackctl.controller.reconcile.reconciler import Reconciler
+from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.messages import PROTOCOL_VERSION, Report, Subscribe
 from ackctl.protocol.observation import InstanceState, Observation
+from tests.support.controller_records import create_placed_record
 
 OBSERVATION = Observation(cluster="pay", instance="pay-1", state=InstanceState.RUNNING)
 TIMEOUT = 2.5
@@ -129,3 +134,21 @@ async def test_clock_does_not_count_a_stall_of_the_process():
     assert clock.now <= MAX_TICK_DURATION and clock.is_stalled
     await wait_until(lambda: not clock.is_stalled)
     task.cancel()
+
+
+async def test_cluster_is_not_ready_after_the_timeout_although_the_clock_lags(agent, monkeypatch):
+    await agent.answer_subscription()
+    record = create_placed_record("pay", "a1")
+    context = Mock(streams={"a1": agent.stream}, clock=Mock(is_stalled=False))
+    context.cache.clusters.values = {"pay": StoredCluster(record=record)}
+    reconciler = Reconciler("pay", context)
+    reconciler.link._streams = context.streams
+    reconciler._assessment = Assessment("ready", "", "converged")
+    monkeypatch.setattr(host_stream, "time", Mock(monotonic=lambda: 0.0))
+    assert reconciler.assess_cluster().state == "ready"
+
+    overdue_at = time.monotonic() + TIMEOUT
+    monkeypatch.setattr(host_stream, "time", Mock(monotonic=lambda: overdue_at))
+    agent.advance_clock(MAX_TICK_DURATION)
+    assert reconciler.assess_cluster().reason == "waiting for a report from a1"
+    assert agent.stream.is_reachable

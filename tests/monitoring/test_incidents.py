@@ -20,6 +20,8 @@ from ackctl.protocol.status import get_instance_state
 from tests.support.fleet_files import format_fleet_file
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
+DISCONNECTION = {"is_source_connected": False, "error": "the peer closed the connection"}
+
 
 class AttachingCluster(PlannedCluster):
     """No replica connects to a successor of db-1, so its gate stays closed."""
@@ -33,7 +35,7 @@ class AttachingCluster(PlannedCluster):
                 item, is_gate_open=False, is_source_connected=False, connected_acker_count=0, barrier_set=None
             )
             for name, item in observations.items()
-        }
+        } | ({} if self.unreachable else {"db-3": replace(observations["db-3"], **DISCONNECTION)})
 
     def run_until_promotion(self):
         for _ in range(500):

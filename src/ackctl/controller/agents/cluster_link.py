@@ -44,6 +44,14 @@ class ClusterLink:
     def get_pending_hosts(self) -> list[str]:
         return [host for host, stream in self._streams.items() if stream.is_pending(self._cluster)]
 
+    def get_overdue_hosts(self) -> list[str]:
+        """Return the hosts whose observations are still in use, although they are too old."""
+        return [
+            host
+            for host, stream in self._streams.items()
+            if stream.is_report_overdue and stream.has_reported(self._cluster)
+        ]
+
     def get_outdated_hosts(self) -> list[str]:
         return [host for host, stream in self._streams.items() if stream.is_outdated]
 

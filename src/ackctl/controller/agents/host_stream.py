@@ -3,6 +3,7 @@
 import asyncio
 import math
 import ssl
+import time
 from collections.abc import Mapping, Set
 from typing import Protocol
 
@@ -86,6 +87,12 @@ class HostStream:
         self._connection: asyncio.Task[None] | None = None
         self._last_error = "no report"
         self._outdated_until = -math.inf
+        self._report_expires_at = math.inf
+
+    @property
+    def is_report_overdue(self) -> bool:
+        """The timeout has passed in real time. The clock of an overloaded controller reaches it later."""
+        return time.monotonic() >= self._report_expires_at
 
     @property
     def is_outdated(self) -> bool:
@@ -218,6 +225,7 @@ class HostStream:
             self._last_error = f"protocol_version={report.protocol_version} is below {PROTOCOL_VERSION}"
             return
         self.last_report_at, self._outdated_until = self._clock.now, -math.inf
+        self._report_expires_at = time.monotonic() + self._timeout
         self._listener.handle_host_report(self.host, report)
         if report.disk:
             self.disk = report.disk

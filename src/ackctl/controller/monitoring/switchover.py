@@ -18,8 +18,8 @@ def is_switching_over(view: ClusterView, incident_times: Mapping[str, float]) ->
         return False
     return record.ack_count >= record.established_ack_count and all(
         view.get_live_observation(member) is not None
-        and (health := view.get_health(member)).state in _ATTACHING_STATES
-        and not (health.detail or member.needs_repair or member.ack_failure_count)
+        and view.get_health(member).state in _ATTACHING_STATES
+        and not (member.needs_repair or member.ack_failure_count)
         and (member.unhealthy_since is None or member.unhealthy_since >= started_at)
         for member in view.instances
         if member.has_data and not member.is_leaving

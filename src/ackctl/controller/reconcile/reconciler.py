@@ -152,6 +152,8 @@ class Reconciler:
             except Exception as error:  # The pending pass logs it.
                 return assess_unobserved(record, f"planning failed: {error}")
             self._assessment = assess_progress(record, observations, progress)
+        if self._assessment.state == "ready" and (overdue_hosts := self.link.get_overdue_hosts()):
+            return assess_unobserved(record, f"waiting for a report from {', '.join(sorted(overdue_hosts))}")
         return self._assessment
 
     def get_status(self) -> ClusterStatus:
