@@ -12,9 +12,9 @@ import pytest
 
 from ackctl.engines import backlog_file, log_volumes, page_cache
 from ackctl.engines.interface import ProcessState
-from ackctl.engines.mysql.checks.failed_spills import _locate_log_end
 from ackctl.engines.mysql.checks.renumbered_rows import _list_logs
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
+from ackctl.engines.mysql.formats.log_files import get_header_size
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.status import _read_log_number
@@ -103,13 +103,11 @@ def test_poll_of_an_unchanged_file_does_not_block(tmp_path, name, content, poll_
 
 
 def test_poll_of_a_growing_log_does_not_block(tmp_path):
-    server = {"index_path": str(tmp_path / "binlog.index"), "base_path": str(tmp_path / "binlog")}
-    (tmp_path / "binlog.index").write_text("./binlog.000007\n")
     (log_path := tmp_path / "binlog.000007").write_bytes(b"\xfdbin" + bytes(600))
-    assert _locate_log_end(server) == (7, 92)
+    assert get_header_size(log_path) == 512
     os.truncate(log_path, 700)
     with hang_reads(tmp_path) as blocking_paths:
-        assert _locate_log_end(server) == (7, 188)
+        assert get_header_size(log_path) == 512
     assert not blocking_paths
 
 

@@ -1,6 +1,5 @@
 """Reads which settings are in effect on a running server, and which declared options are not."""
 
-import re
 import time
 from collections.abc import Mapping
 
@@ -11,6 +10,7 @@ from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.script_variables import select_script_options
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.variables import read_whole_values
+from ackctl.engines.mysql.formats.option_values import normalize_value
 from ackctl.engines.mysql.replica.readers import remove_refusal
 from ackctl.protocol.observation import SettingsReport
 
@@ -73,19 +73,11 @@ _VARIABLE_QUERY = f"""
         WHERE variable_name IN %s;
     {NATIVE_PASSWORD_QUERY}
 """
-_NUMBER_PATTERN = re.compile(r"([0-9]{1,20}(?:\.[0-9]{1,20})?)([KMGT]?)")
 
 
 def _list_variables(option: str) -> tuple[str, ...]:
     name = option.removeprefix("loose_")
     return _VARIABLES_BY_OPTION.get(name, (name,))
-
-
-def _normalize_value(value: str) -> str | float:
-    text = value.upper()
-    if match := _NUMBER_PATTERN.fullmatch(text):
-        return float(match[1]) * (1 << 10 * " KMGT".index(match[2]))
-    return {"ON": 1.0, "TRUE": 1.0, "OFF": 0.0, "FALSE": 0.0}.get(text, text)
 
 
 def select_visible_values(variables: Mapping[str, str]) -> dict[str, str]:
@@ -102,7 +94,7 @@ def _is_in_effect(option: str, declared_value: str | None, variables: Mapping[st
     value = variables.get(_list_variables(option)[0])
     if declared_value is None or value is None:
         return False
-    return _normalize_value(value) == _normalize_value(declared_value)
+    return normalize_value(value) == normalize_value(declared_value)
 
 
 def create_report(changed_options: Mapping[str, str | None], variables: Mapping[str, str]) -> SettingsReport:

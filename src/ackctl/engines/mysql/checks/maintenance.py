@@ -14,7 +14,6 @@ from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.accounts.administrator import AdministratorAccounts, permit_trigger_creation
 from ackctl.engines.mysql.accounts.password_rotation import PasswordUpdater
 from ackctl.engines.mysql.checks.effective_settings import SettingsReader
-from ackctl.engines.mysql.checks.failed_spills import FailedSpillGuard
 from ackctl.engines.mysql.checks.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.checks.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.checks.periodic import PeriodicTask
@@ -66,7 +65,6 @@ class Maintenance:
         self._limiter = limiter
         self._ddl_watchdog = BlockedDdlWatchdog(connector)
         self._process = process
-        self._spill_guard = FailedSpillGuard(context, process)
         self._settings_reader = SettingsReader(context)
         self._path_warnings = list_path_warnings(context)
         self._program_identity: tuple[int, int] | None = None
@@ -166,8 +164,6 @@ class Maintenance:
             return await read_status()
         # A mark can follow the read of the GTID sets, so the progress is taken first.
         progress, status = check.get_progress(), await read_status()
-        if await self._spill_guard.examine_errors(session, status):
-            status = await read_status()
         if not status.is_read_only:
             check.report_writable()
         elif not progress.is_complete and await read_alter_count(session) != progress.alter_count:
@@ -227,9 +223,11 @@ class Maintenance:
         return []
 
     async def _check_shutdown_guard(self) -> list[str]:
-        guard = self._process.guard
-        if guard.is_running():
+        guard, process = self._process.guard, self._process.find_process()
+        if process is None or guard.is_current(process.pid):
             return []
+        if guard.is_running():
+            return ["mysqld lacks the hooks of the current guard (see error.log); run `ackctl restart`"]
         effect = (
             "SIGTERM or SHUTDOWN can report success without acks"
             if guard.read_guarded_pid() is None

@@ -99,9 +99,6 @@ DEFAULT_OPTIONS = {
 }
 """The user's options override these."""
 
-MIN_ERROR_SIZE = 512
-"""With a lower performance_schema_error_size, the server does not count failed writes (error 1534)."""
-
 DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
 """A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""
 _REDO_SIZING_OPTIONS = {"innodb_redo_log_capacity", "innodb_log_file_size", "innodb_dedicated_server"}
@@ -308,15 +305,6 @@ def renew_server_uuid(context: InstanceContext) -> None:
     write_private_file(path, text, is_durable=True)
 
 
-def _get_error_size_options(context: InstanceContext) -> dict[str, str]:
-    return {
-        name: str(MIN_ERROR_SIZE)
-        for name, value in get_user_options(context).items()
-        if name.endswith("performance_schema_error_size") and value.isdecimal()
-        if int(value) < MIN_ERROR_SIZE
-    }
-
-
 def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
     """These override the user's options."""
     imported_server = load_imported_server(context.runtime_directory)
@@ -328,7 +316,6 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         "replica_net_timeout": round(TIMEOUTS.replication),
         "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
-        **_get_error_size_options(context),
         **PLUGIN_OPTIONS,
         **DURABILITY_OPTIONS,
         **REPLICATION_OPTIONS,

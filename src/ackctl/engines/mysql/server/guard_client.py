@@ -19,6 +19,7 @@ class GuardClient:
         self._directory = runtime_directory
         self._thread_path = runtime_directory / settings.THREAD_FILE_NAME
         self._fifo_path = runtime_directory / settings.FIFO_NAME
+        self._version_path = runtime_directory / settings.VERSION_FILE_NAME
 
     def remove_files(self) -> None:
         """Call before each start, and for a server that something else has started."""
@@ -28,8 +29,8 @@ class GuardClient:
     def is_current(self, server_pid: int | None) -> bool:
         """Return whether the process runs under a guard with every hook of this release."""
         with contextlib.suppress(OSError):
-            pid, version = map(int, os.readlink(self._directory / settings.VERSION_FILE_NAME).split("/"))
-            return pid == server_pid == self.read_guarded_pid() and version >= settings.GUARD_VERSION
+            pid, version = map(int, os.readlink(self._version_path).split("/"))
+            return pid == server_pid and version >= settings.GUARD_VERSION
         return False
 
     def read_guarded_pid(self) -> int | None:
@@ -55,6 +56,7 @@ class GuardClient:
             if fifo is None:
                 return self.read_guarded_pid() is None
             self._thread_path.unlink(missing_ok=True)
+            self._version_path.unlink(missing_ok=True)
             os.write(fifo, b"\n")
             return True
 
