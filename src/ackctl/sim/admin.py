@@ -9,9 +9,11 @@ import msgspec
 
 from ackctl.protocol.gtid import GtidSet
 from ackctl.sim.clone import CloneRecipient, CloneStatus, read_stored_status
+from ackctl.sim.commit import MARKER_KEY
 from ackctl.sim.database import Database
 from ackctl.sim.peer import split_address
 from ackctl.sim.resp import MAX_REQUEST_SIZE, encode_error
+from ackctl.sim.row_views import RowViews
 
 PositiveInteger = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 Duration = Annotated[float, msgspec.Meta(ge=0)]
@@ -23,6 +25,10 @@ class Call(msgspec.Struct):
     arguments: dict[str, Any] = {}
 
 
+def _parse_key(text: str | None) -> bytes | None:
+    return None if text is None else bytes.fromhex(text)
+
+
 class Admin:
     """Each public method is an admin call. Arguments are validated against its annotations."""
 
@@ -31,6 +37,7 @@ class Admin:
         self._database = database
         self._evidence = database.storage.evidence
         self._recipient: CloneRecipient | None = None
+        self._row_views = RowViews(database.storage.table)
         self._stored_clone_status = read_stored_status(database.storage.directory)
 
     def read_status(self) -> dict[str, object]:
@@ -178,10 +185,37 @@ class Admin:
     def read_clone_status(self) -> CloneStatus | None:
         return self._stored_clone_status if self._recipient is None else self._recipient.status
 
+    def measure_table(self) -> tuple[int, int]:
+        """Return the size of the preloaded and the written data, and the number of rows."""
+        storage = self._database.storage
+        return storage.bulk_size + storage.snapshot_size, len(storage.table.rows)
+
+    def add_view(self, primary_uuid: str) -> tuple[int, int]:
+        """Return the ID of a new view, and the earliest position at which it can be opened."""
+        view_id = self._row_views.add_view(primary_uuid)
+        return view_id, self._row_views.get_view(view_id).get_position()
+
+    async def open_view(self, view_id: int, number: int) -> GtidSet:
+        return await self._row_views.get_view(view_id).open_at(number)
+
+    def find_view_key(
+        self, view_id: int, lower: str | None, upper: str | None, row_count: PositiveInteger
+    ) -> str | None:
+        key = self._row_views.get_view(view_id).find_key(_parse_key(lower), _parse_key(upper), row_count)
+        return None if key is None else key.hex()
+
+    def hash_view_rows(self, view_id: int, lower: str | None, upper: str | None) -> tuple[int, str]:
+        return self._row_views.get_view(view_id).hash_rows(_parse_key(lower), _parse_key(upper))
+
+    def close_view(self, view_id: int) -> None:
+        self._row_views.close_view(view_id)
+
     async def change_first_row(self) -> bool:
         """Give the lowest key another value without a transaction. Return whether a row exists."""
         storage = self._database.storage
-        if not (rows := storage.table.copy_rows()):
+        rows = storage.table.copy_rows()
+        rows.pop(MARKER_KEY, None)  # The next marker would repair it.
+        if not rows:
             return False
         key = min(rows)
         storage.table.set_value(key, (b"1" if rows[key].startswith(b"0") else b"0") + rows[key][1:])

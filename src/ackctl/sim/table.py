@@ -29,6 +29,8 @@ class Table:
     def __init__(self, rows: dict[bytes, bytes], applied_set: GtidSet) -> None:
         self.rows = rows
         self.applied = GtidTracker(applied_set)
+        self.batch_queues: dict[object, list[Batch]] = {}
+        """Each applied batch is appended to these, for their owners."""
         self._recent_rows = rows
         """Receives the writes. While a snapshot reads `rows`, it is a separate dictionary."""
 
@@ -57,6 +59,8 @@ class Table:
     def apply_batch(self, batch: Batch) -> None:
         self._recent_rows.update(zip(batch.keys, batch.values, strict=True))
         self.applied.add_range(batch.origin, batch.first_number, batch.count)
+        for queue in self.batch_queues.values():
+            queue.append(batch)
 
     async def write_snapshot(self, path: Path) -> None:
         """Write the rows as of this call while commits continue. Calls must not overlap."""

@@ -21,7 +21,7 @@ from ackctl.agent.instance.clone_timer import CloneTimer
 from ackctl.agent.instance.compression_sampler import CompressionSampler
 from ackctl.agent.instance.log_directories import LogDirectories
 from ackctl.agent.instance.position_file import LogPosition, PositionFile
-from ackctl.agent.instance.reported_texts import append_notice, mask_control_characters
+from ackctl.agent.instance.reported_texts import append_notice, mask_control_characters, mask_report
 from ackctl.agent.instance.retained_directory import RetainedDirectory
 from ackctl.agent.instance.start_tracker import StartTracker
 from ackctl.agent.instance.state_file import StateFile
@@ -47,6 +47,7 @@ from ackctl.protocol.observation import (
     InstanceState,
     Observation,
 )
+from ackctl.protocol.verification import VerificationProgress, VerificationReport
 from ackctl.transport.addresses import format_address
 
 OPERATION_TIMEOUT = 10.0
@@ -144,6 +145,9 @@ class Instance:
         self.position_file = PositionFile(
             state_file.directory, LogPosition(state_file.current.log_continuity)
         )
+        self._verification: VerificationReport | None = None
+        self._verified_incarnation: str | None = None
+        self._verification_progress: VerificationProgress | None = None
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
         self._wakeup = asyncio.Event()
@@ -409,8 +413,31 @@ class Instance:
             released_at=stored.released_at,
             provisioning_phase=stored.provisioning.phase,
             clone_timing=stored.clone_timing,
+            verification=self._get_verification(state, fields.get("incarnation")),
+            verification_progress=self._verification_progress,
             **fields,
         )
+
+    def publish_verification(
+        self,
+        incarnation: str | None,
+        report: VerificationReport | None,
+        progress: VerificationProgress | None,
+    ) -> None:
+        """`report` holds for the files of `incarnation`. `progress` waits for the next observation."""
+        self._verification, self._verified_incarnation = report and mask_report(report), incarnation
+        self._verification_progress = progress
+        if observation := self.observation:
+            report = self._get_verification(observation.state, observation.incarnation)
+            if report != observation.verification:
+                self.amend_observation(verification=report, verification_progress=progress)
+
+    def _get_verification(self, state: InstanceState, incarnation: str | None) -> VerificationReport | None:
+        has_same_files = state is not InstanceState.WIPED and incarnation in (
+            None,
+            self._verified_incarnation,
+        )
+        return self._verification if has_same_files else None
 
     def publish_unknown_state(self, error: str) -> None:
         """Replace the observation without any I/O. `UNRESPONSIVE` proves neither an exit nor a service."""

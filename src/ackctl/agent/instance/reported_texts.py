@@ -6,6 +6,7 @@ import time
 from msgspec.structs import replace
 
 from ackctl.protocol.observation import Notice, Observation
+from ackctl.protocol.verification import VerificationReport
 
 RECENT_NOTICE_COUNT = 8
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -25,13 +26,24 @@ def _mask_text(text: str) -> str:
     return _CONTROL_CHARACTER_PATTERN.sub("?", text)
 
 
+def mask_report(report: VerificationReport) -> VerificationReport:
+    differences = tuple(
+        replace(difference, table=_mask_text(difference.table), key_range=_mask_text(difference.key_range))
+        for difference in report.differences
+    )
+    return replace(report, differences=differences, error=report.error and _mask_text(report.error))
+
+
 def mask_control_characters(observation: Observation) -> Observation:
     """Replace the characters that an operator's terminal would execute."""
-    clone = observation.clone
+    clone, progress = observation.clone, observation.verification_progress
     return replace(
         observation,
         warnings=tuple(map(_mask_text, observation.warnings)),
         clone=replace(clone, error=_mask_text(clone.error)) if clone and clone.error else clone,
+        verification_progress=replace(progress, blocker=_mask_text(progress.blocker))
+        if progress and progress.blocker
+        else progress,
         activities={
             kind: replace(activity, detail=_mask_text(activity.detail)) if activity.detail else activity
             for kind, activity in observation.activities.items()
