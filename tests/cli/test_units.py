@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from ackctl.engines.mysql.configuration.temporary_tablespaces import SHIPPED_MOUNT_POINT
 from tests.support.programs import CHECKOUT
 
 
@@ -29,6 +30,15 @@ def test_agent_has_a_higher_priority_than_its_instances():
     # systemd applies the flag only together with a policy.
     assert service.getboolean("CPUSchedulingResetOnFork") and service["CPUSchedulingPolicy"] == "other"
     assert "CPUWeight" in service
+
+
+def test_agent_waits_for_the_temporary_volume_but_does_not_need_it():
+    name = "run-ackctl_tmp.mount"
+    mount, agent = read_unit(f"systemd/{name}")["Mount"], read_unit("systemd/ackctl-agent.service")["Unit"]
+    assert (mount["Where"], mount["Type"]) == (str(SHIPPED_MOUNT_POINT), "tmpfs")
+    assert mount["Options"].startswith("size=")
+    assert name in agent["Wants"].split() and name in agent["After"].split()
+    assert name not in agent["Requires"]
 
 
 def test_former_service_of_an_imported_server_stops_last_and_sends_no_sigterm():

@@ -1,6 +1,7 @@
 """`cluster` runs a test on both engines, and `mysql_cluster` on MySQL alone."""
 
 import shutil
+import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -37,3 +38,9 @@ async def series_cluster(request, tmp_path, template_directory):
     mysqld_path = install_package(request.param) / "bin" / "mysqld"
     async with EngineCluster(tmp_path, mysqld_path, template_directory / request.param) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def memory_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)

@@ -1,14 +1,17 @@
 """Files that MySQL itself writes in an encrypted cluster."""
 
-import asyncio
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
+from ackctl.engines.mysql.engine import MysqlEngine
+from tests.support.encryption import find_files_with_text
 from tests.support.engine_cluster import EngineCluster, wait_until
-from tests.support.known_issues import mark_known_issue
 
 pytestmark = pytest.mark.mysql
 
@@ -58,17 +61,55 @@ async def test_error_log_omits_the_row_of_a_failed_event(encrypted_cluster):
     assert not [line for line in path.read_text().splitlines() if CARD_NUMBER in line]
 
 
-@mark_known_issue("InnoDB cannot encrypt a temporary tablespace")
-async def test_temporary_tablespace_has_no_row_in_clear_text(encrypted_cluster):
-    settings = create_settings(innodb_buffer_pool_size="16M")
-    (primary,) = await encrypted_cluster.start_copies(1, settings=settings)
-    await primary.promote(ack_count=None)
-    async with primary.open_app_session() as session:
-        # The row exceeds the buffer pool, so some of its pages are on disk when the statement ends.
+async def list_temporary_warnings(server):
+    warnings = (await server.engine.read_status()).warnings
+    return [warning.message for warning in warnings if warning.kind == "temporary_tablespaces"]
+
+
+async def find_temporary_rows(server):
+    """Return the names of the files with the card number, beside the data and on the tmpfs."""
+    await server.promote(ack_count=None)
+    async with server.open_app_session() as session:
+        # The row exceeds the buffer pool, so some of its pages are in the file when the statement ends.
         await session.execute("CREATE TEMPORARY TABLE cards SELECT REPEAT(%s, 1500000) AS value", CARD_NUMBER)
-        for path in primary.context.data_directory.glob("#innodb_temp/*"):
-            is_in_clear_text = CARD_NUMBER.encode() in await asyncio.to_thread(path.read_bytes)
-            assert not is_in_clear_text
+        directories = (server.context.data_directory.parent, server.context.temporary_root)
+        return [
+            find_files_with_text(directory, CARD_NUMBER) if directory else [] for directory in directories
+        ]
+
+
+async def test_temporary_tablespaces_move_to_memory_once_the_host_has_a_volume(
+    encrypted_cluster, memory_directory
+):
+    settings = create_settings(
+        innodb_buffer_pool_size="16M", innodb_temp_data_file_path="ibtmp1:13M:autoextend:max:1G"
+    )
+    (server,) = await encrypted_cluster.start_copies(1, settings=settings, temporary_root=None)
+    on_disk, _ = await find_temporary_rows(server)
+    (warning,) = await list_temporary_warnings(server)
+    assert on_disk and "temporary_directory" in warning
+
+    await server.engine.stop()
+    server.context = replace(server.context, temporary_root=memory_directory)
+    server.engine = MysqlEngine(server.context)
+    await server.start_process()
+    on_disk, in_memory = await find_temporary_rows(server)
+    assert in_memory and not on_disk
+    assert await list_temporary_warnings(server) == []
+    assert (await server.engine.read_status()).settings.pending_options == ()
+    assert (await server.execute_as_root("SELECT @@innodb_temp_data_file_path")).endswith(
+        "13M:autoextend:max:1G"
+    )
+
+    await server.engine.stop()
+    assert list(memory_directory.iterdir()) == []
+
+
+async def test_encrypted_server_refuses_a_temporary_directory_that_is_not_in_memory(mysql_cluster):
+    (plain,) = await mysql_cluster.start_copies(1, temporary_root=Path("/proc"))
+    assert await list_temporary_warnings(plain) == []
+    with pytest.raises(EngineError, match="temporary_directory=/proc is not a directory on a tmpfs"):
+        await mysql_cluster.start_copies(1, settings=create_settings(), temporary_root=Path("/proc"))
 
 
 async def test_error_log_of_an_adopted_server_is_filtered(encrypted_cluster):

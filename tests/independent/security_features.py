@@ -11,7 +11,7 @@ from tests.independent.feature_run import FeatureRun
 from tests.independent.fleet import ACKCTL, CLUSTER, wait_until
 from tests.independent.production_load import VALUE_PREFIX
 
-CLEAR_TEXT_NAMES = {"ibtmp1", "#innodb_temp", "error.log"}  # From encryption.md.
+CLEAR_TEXT_NAMES = {"error.log"}  # From encryption.md.
 DISTRIBUTION_DELAY = 3
 
 

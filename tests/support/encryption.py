@@ -13,18 +13,7 @@ def decrypt_export(path):
 
 
 def find_files_with_text(directory, text):
-    """Omit MySQL's temporary tablespaces, whose unused bytes are stale memory. See journal/encryption.md."""
-    command = [
-        "grep",
-        "-rlaF",
-        "-D",
-        "skip",
-        "-s",
-        "--exclude=temp_*.ibt",
-        "--exclude=ibtmp1",
-        text,
-        directory,
-    ]
+    command = ["grep", "-rlaF", "-D", "skip", "-s", text, directory]
     result = subprocess.run(command, capture_output=True, text=True)
     return result.stdout.splitlines()
 

@@ -288,6 +288,7 @@ class EngineCluster:
             cluster_secret="secret-of-the-test-cluster",
             mysqld_path=str(self._mysqld_path),
             mysql_bootstrap_file=bootstrap_path,
+            temporary_root=Path("/dev/shm"),
         )
         instance_class = MysqlInstance if self.is_mysql else SimInstance
         self._instances.append(instance_class(replace(context, **context_changes)))

@@ -27,6 +27,11 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """SQL that runs once on the first copy of each new MySQL cluster, one statement per line."""
     keyring_directory: str | None = None
     """Holds the keys of each new encrypted instance. The default is that instance's own directory."""
+    temporary_directory: str | None = None
+    """A directory on a tmpfs, for the temporary tablespaces of encrypted instances, which then need it.
+
+    The default is /run/ackctl_tmp if that is mounted, and otherwise each instance's data directory.
+    """
     peer_host_map: dict[str, str] = {}
     """Rewrites the host of outbound replication, clone and agent connections, for networks with NAT."""
     heartbeat_interval: Annotated[float, Meta(gt=0)] = 5.0

@@ -49,6 +49,8 @@ class InstanceContext:
     """SQL that creates the initial databases and accounts on the first copy of a cluster."""
     keyring_root: Path | None = None
     """Where a new keyring gets its directory, to which `keyring_path` then leads through a link."""
+    temporary_root: Path | None = None
+    """A directory on a tmpfs, in which an encrypted instance gets one for its temporary tablespaces."""
 
     @property
     def keyring_path(self) -> Path:

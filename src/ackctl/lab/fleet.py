@@ -208,6 +208,7 @@ class LocalFleet:
         """Kill every process. Unlike a graceful shutdown of MySQL, SIGKILL confirms no waiting commit."""
         self.kill_nodes(self.layout.get_nodes("controller"))
         self.kill_nodes(list(self.layout.nodes.values()))
+        shutil.rmtree(self.launcher.temporary_directory, ignore_errors=True)
         if self.proxy:
             self.proxy.stop()
             self.proxy = None

@@ -482,6 +482,7 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         settings=state.configuration.engine_settings,
         cluster_secret=state.configuration.cluster_secret,
         mysqld_path=settings.mysqld_path,
+        temporary_root=Path(settings.temporary_directory) if settings.temporary_directory else None,
         keyring_root=Path(settings.keyring_directory) if settings.keyring_directory else None,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
     )

@@ -37,7 +37,7 @@ from ackctl.engines.mysql.checks.maintenance import Maintenance
 from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
-from ackctl.engines.mysql.configuration import files, keyring, option_check
+from ackctl.engines.mysql.configuration import files, keyring, option_check, temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import (
     find_server_process,
     load_imported_server,
@@ -307,6 +307,7 @@ class MysqlEngine(Engine):
     async def stop(self) -> None:
         await self._process.kill()
         await self.disconnect()
+        await asyncio.to_thread(temporary_tablespaces.remove_directory, self.context)
 
     async def prepare_shutdown(self) -> None:
         async with self._connection.control.acquire() as session:

@@ -1,6 +1,8 @@
 """The files and the command line of each controller, agent and store member."""
 
+import hashlib
 import http.client
+import shutil
 import sys
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +26,9 @@ from ackctl.transport.settings import SecuritySettings
 from ackctl.transport.tokens import ensure_token
 
 ACKCTL_COMMAND = (sys.executable, "-m", "ackctl")
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+MIN_MEMORY_SIZE = 256 * 1024**2
+"""Each instance needs 13 MiB, so a container's default of 64 MiB could not start the fifth."""
 
 
 def omit_nulls(value: Any) -> Any:
@@ -61,6 +66,18 @@ class NodeLauncher:
     @property
     def read_only_token_path(self) -> Path:
         return self.directory / "read-only.token"
+
+    @property
+    def temporary_directory(self) -> Path:
+        """Holds the temporary tablespaces of encrypted instances. Mounting a tmpfs would need root."""
+        digest = hashlib.sha256(bytes(self.directory.resolve())).hexdigest()[:16]
+        return SHARED_MEMORY_DIRECTORY / f"ackctl-{digest}"
+
+    def _prepare_temporary_directory(self) -> str | None:
+        if not self.layout.mysqld_path or shutil.disk_usage(SHARED_MEMORY_DIRECTORY).total < MIN_MEMORY_SIZE:
+            return None
+        self.temporary_directory.mkdir(mode=0o700, exist_ok=True)
+        return str(self.temporary_directory)
 
     def get_node_directory(self, node: Node) -> Path:
         return self.directory / "nodes" / node.name
@@ -152,6 +169,7 @@ class NodeLauncher:
             "bind_host": node.host,
             "cpu_shortage_percent": None if self.layout.options.admits_by_cpu else 100,
             "port_range": (node.first_extra_port, node.ports[-1]),
+            "temporary_directory": self._prepare_temporary_directory(),
             "mysqld_path": self.layout.mysqld_path,
             "mysql_bootstrap_file": self.layout.mysqld_path and str(get_bootstrap_path(self.directory)),
         }

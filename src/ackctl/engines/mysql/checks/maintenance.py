@@ -26,7 +26,7 @@ from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import donor
 from ackctl.engines.mysql.cloning.blocked_ddl import BlockedDdlWatchdog
 from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
-from ackctl.engines.mysql.configuration import files
+from ackctl.engines.mysql.configuration import files, temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
@@ -49,6 +49,17 @@ def is_scheduler_declared_on(context: InstanceContext) -> bool:
     return options.get("event_scheduler", options.get("loose_event_scheduler", "ON")).upper() in ("ON", "1")
 
 
+def _list_start_warnings(context: InstanceContext) -> list[EngineWarning]:
+    """Return the differences between the declared settings and the paths that the server was started with."""
+    messages = temporary_tablespaces.list_warnings(
+        context, files.get_user_options(context), files.read_started_options(context)
+    )
+    return [
+        *(EngineWarning("log_paths", message) for message in list_path_warnings(context)),
+        *(EngineWarning("temporary_tablespaces", message) for message in messages),
+    ]
+
+
 class Maintenance:
     def __init__(
         self,
@@ -66,7 +77,7 @@ class Maintenance:
         self._ddl_watchdog = BlockedDdlWatchdog(connector)
         self._process = process
         self._settings_reader = SettingsReader(context)
-        self._path_warnings = list_path_warnings(context)
+        self._start_warnings = _list_start_warnings(context)
         self._program_identity: tuple[int, int] | None = None
         self._program_version = ""
         self._tasks: dict[str, PeriodicTask] = {}
@@ -197,7 +208,7 @@ class Maintenance:
         if settings != self._settings_reader.settings:
             context = replace(self._context, settings=settings)
             self._settings_reader = SettingsReader(context)
-            self._path_warnings = list_path_warnings(context)
+            self._start_warnings = _list_start_warnings(context)
             self.keyring_monitor.settings = settings
             self.events.declare_scheduler(is_on=is_scheduler_declared_on(context))
 
@@ -209,8 +220,10 @@ class Maintenance:
         )
 
     def get_warnings(self) -> tuple[EngineWarning, ...]:
-        path_warnings = (EngineWarning("log_paths", message) for message in self._path_warnings)
-        return (*path_warnings, *(warning for task in self._tasks.values() for warning in task.warnings))
+        return (
+            *self._start_warnings,
+            *(warning for task in self._tasks.values() for warning in task.warnings),
+        )
 
     async def _repair_receiver(self, control: SerialSession) -> list[str]:
         async with self._session.acquire() as session:

@@ -24,6 +24,7 @@ from ackctl.config.mysql_options import (
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.log_volumes import load_layout
+from ackctl.engines.mysql.configuration import temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.engines.mysql.configuration.keyring import get_linked_options
 from ackctl.engines.mysql.configuration.script_variables import format_assignments
@@ -341,10 +342,16 @@ def link_imported_socket(context: InstanceContext, *, is_starting: bool = False)
         link.symlink_to(path)
 
 
-def write_option_files(context: InstanceContext, *, is_empty_recipient: bool = False) -> None:
-    """Prepare a fenced start."""
-    recipient_options = _EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}
-    _write_server_files(context, _FENCING_SCRIPT, {**recipient_options, **_get_fixed_options(context)})
+def write_option_files(context: InstanceContext) -> None:
+    """Prepare a fenced start that needs no agent, as by the former service of an imported server."""
+    _write_server_files(context, _FENCING_SCRIPT, _get_fixed_options(context))
+
+
+def prepare_start(context: InstanceContext, *, is_empty_recipient: bool) -> None:
+    """Prepare a fenced start by the agent. No server may be running."""
+    options = temporary_tablespaces.prepare_directory(context, get_server_options(context))
+    options |= _EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}
+    _write_server_files(context, _FENCING_SCRIPT, {**options, **_get_fixed_options(context)})
 
 
 def write_unfenced_option_files(context: InstanceContext, script: str, options: Mapping[str, object]) -> None:
@@ -376,6 +383,7 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
     started_options = read_started_options(context)
     # Only the empty recipient of a clone reads clone_max_concurrency.
     fixed_names = {"clone_max_concurrency", *_get_fixed_options(context), *get_linked_options(context)}
+    fixed_names |= temporary_tablespaces.list_own_options(started_options)
     options = get_user_options(context)
     defaults = get_default_options(context) | {
         "ssl_cert": str(directory / CERTIFICATE_NAME),
@@ -437,6 +445,7 @@ def write_initialization_files(context: InstanceContext, *, is_first_copy: bool)
     script = "".join(f"{statement};\n" for statement in statements)
     if is_first_copy and context.mysql_bootstrap_file:
         script += context.mysql_bootstrap_file.read_text()
-    options = {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS
+    options = temporary_tablespaces.prepare_directory(context, get_server_options(context))
+    options |= {} if is_first_copy else _RECIPIENT_INITIALIZATION_OPTIONS
     # No server starts on the files of an initialization that ends with innodb_fast_shutdown=2.
     _write_server_files(context, script, options | {"innodb_fast_shutdown": "1"})

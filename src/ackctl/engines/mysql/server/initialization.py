@@ -52,7 +52,7 @@ def write_start_options(context: InstanceContext) -> bool:
         sync_directory(context.data_directory)
     is_empty = marker_path.exists()
     context = _create_recipient_context(context) if is_empty else context
-    files.write_option_files(context, is_empty_recipient=is_empty)
+    files.prepare_start(context, is_empty_recipient=is_empty)
     return is_empty
 
 

@@ -13,6 +13,7 @@ from ackctl.config.mysql_options import (
 )
 from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS
 from ackctl.engines.mysql.configuration.script_variables import SCRIPT_VARIABLE_DEFAULTS
+from ackctl.engines.mysql.configuration.temporary_tablespaces import list_own_options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 
 GENERATED_CERTIFICATE_NAME = "server-cert.pem"
@@ -107,7 +108,10 @@ def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
     options |= {name: facts.variables[name] for name in names & facts.variables.keys()}
     if "time_zone" in options:
         options["default_time_zone"] = options.pop("time_zone")
-    return {name: options[name] for name in sorted(options.keys() - _IGNORED_NAMES)}
+    # A released server keeps the temporary directory of its last start by an agent.
+    return {
+        name: options[name] for name in sorted(options.keys() - _IGNORED_NAMES - list_own_options(options))
+    }
 
 
 def _normalize_value(value: str) -> str:
