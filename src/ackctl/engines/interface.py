@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
+from ackctl.engines.row_hasher import RowHasher
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -214,6 +215,10 @@ class Engine(ABC):
 
     def get_clone_endpoint(self) -> CloneEndpoint | None:
         """Return None only if a clone transfers no bytes, and so needs no relay."""
+        return None
+
+    def get_row_hasher(self) -> RowHasher | None:
+        """Return None if the engine cannot compare rows. It needs a connection, and ends with it."""
         return None
 
     def get_clone_precondition_error(self) -> str | None:

@@ -19,6 +19,7 @@ from ackctl.agent.provisioning.throttle import FEEDBACK_PATH, get_local_feedback
 from ackctl.agent.replica.replica_monitor import CLOCK_PATH
 from ackctl.agent.supervision.host import Host
 from ackctl.agent.takeover.routes import ImportRoutes
+from ackctl.agent.verification.routes import RowRoutes
 from ackctl.config.mysql_options import OPTION_CHECK_PATH
 from ackctl.engines.interface import get_wall_time
 from ackctl.protocol.recovery.inventory import InventoryEntry
@@ -122,6 +123,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post(MASTER_KEYS_PATH, functools.partial(serve_master_keys, host.instances))
     LeaseServer(host.leases.answer_request).add_routes(application)
     ImportRoutes(host).add_routes(application)
+    RowRoutes(host.instances, host.jobs).add_routes(application)
     await host.start_supervisors()
     server = await start_server(application, host.settings.listen_address, security)
     try:

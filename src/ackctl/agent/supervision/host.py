@@ -16,6 +16,7 @@ import structlog
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.instance.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
+from ackctl.agent.jobs.scheduler import JobScheduler
 from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.peers import PeerClient
 from ackctl.agent.provisioning.donor import CloneSources
@@ -30,6 +31,7 @@ from ackctl.agent.storage.host_monitor import HostDiskMonitor
 from ackctl.agent.supervision.ports import find_free_port
 from ackctl.agent.supervision.program_version import MysqldVersion
 from ackctl.agent.supervision.supervisor import Supervisor
+from ackctl.agent.verification.verifier import Verifier
 from ackctl.engines.interface import Engine, EngineError, InstanceContext
 from ackctl.engines.registry import create_engine
 from ackctl.protocol.configuration import Configuration, Lifecycle
@@ -85,6 +87,8 @@ class Host:
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
         self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
+        self.jobs = JobScheduler()
+        self._verifiers: dict[str, Verifier] = {}
         self.clone_sources: dict[str, CloneSources] = {}
         self.instances: dict[str, Instance] = {}
         self._state_errors: dict[str, str] = {}
@@ -108,6 +112,7 @@ class Host:
         await self.disk.update_report()
         self._start_task(self.disk.poll_forever())
         self._start_task(self.cpu.poll_forever())
+        self._start_task(self.jobs.run())
         self._start_task(self._services.deletion_pacer.empty_trash_forever())
 
     async def stop_instances(self) -> None:
@@ -173,6 +178,7 @@ class Host:
         ):
             instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
+            self._verifiers[name].follow_configuration()
             self._start_task(self._store_configuration(instance))
         elif instance.observation and instance.observation.accepted_version >= configuration.version:
             instance.push_observation()
@@ -215,6 +221,8 @@ class Host:
         instance.amend_observation(accepted_version=instance.configuration.version)
 
     def _supervise_instance(self, instance: Instance) -> None:
+        self._verifiers[instance.name] = Verifier(instance, self.jobs)
+        self._verifiers[instance.name].follow_configuration()
         self.clone_sources[instance.name] = sources = CloneSources(instance)
         self._instance_tasks[instance.name] = [
             self._start_task(sources.throttle_forever()),
@@ -226,7 +234,11 @@ class Host:
 
     def _drop_excess_tombstones(self, deleted: Instance) -> None:
         for instance in tombstones.find_excess_tombstones(self.instances.values(), deleted.configuration):
-            del self.instances[instance.name], self.clone_sources[instance.name]
+            del (
+                self.instances[instance.name],
+                self.clone_sources[instance.name],
+                self._verifiers[instance.name],
+            )
             for task in self._instance_tasks.pop(instance.name):
                 task.cancel()
             self._start_task(asyncio.to_thread(tombstones.delete_tombstone, instance))

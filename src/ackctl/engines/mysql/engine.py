@@ -72,6 +72,7 @@ from ackctl.engines.mysql.server.read_only import remove_statement_channel
 from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.engines.mysql.takeover import standalone
+from ackctl.engines.mysql.verification.hasher import MysqlRowHasher
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -100,6 +101,7 @@ class _Connection:
     batch_runner: BatchRunner
     clone_recipient: clone.CloneRecipient
     donor_monitor: donor.DonorMonitor
+    row_hasher: MysqlRowHasher
 
 
 class MysqlEngine(Engine):
@@ -271,6 +273,7 @@ class MysqlEngine(Engine):
                 reader_drain=ReaderDrain(),
                 batch_runner=BatchRunner(self.context, self._batch_schedule),
                 clone_recipient=clone.CloneRecipient(self.context, connector),
+                row_hasher=MysqlRowHasher(connector, self.context.runtime_directory / files.ERROR_LOG_NAME),
                 donor_monitor=donor.DonorMonitor(
                     self.context,
                     await open_serial_session(),
@@ -650,6 +653,9 @@ class MysqlEngine(Engine):
 
     def get_clone_endpoint(self) -> CloneEndpoint:
         return clone.create_endpoint(self.context)
+
+    def get_row_hasher(self) -> MysqlRowHasher:
+        return self._connection.row_hasher
 
     def get_clone_precondition_error(self) -> str | None:
         return self._current_connection.donor_monitor.precondition_error if self._current_connection else None

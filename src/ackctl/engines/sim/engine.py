@@ -26,8 +26,10 @@ from ackctl.engines.interface import (
     ProcessState,
 )
 from ackctl.engines.process_work import ProcessWorkMeter
+from ackctl.engines.row_hasher import RowHasher
 from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.engines.sim.hasher import SimRowHasher
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -314,6 +316,11 @@ class SimEngine(Engine):
 
     async def commit_empty_transactions(self, gtid_set: GtidSet) -> None:
         await self._call_method("commit_empty_transactions", gtid_set=str(gtid_set))
+
+    def get_row_hasher(self) -> RowHasher:
+        if self._session is None:
+            raise EngineError(f"{self.context.instance} is not connected")
+        return SimRowHasher(self._session)
 
     def get_clone_endpoint(self) -> SimCloneEndpoint:
         link_path = self._runtime_directory.absolute() / LINK_FILE

@@ -1,0 +1,1 @@
+"""Background work of a host, with progress, a priority and cancellation."""

@@ -1,0 +1,1 @@
+"""Compares the rows of a replica with those of another copy."""

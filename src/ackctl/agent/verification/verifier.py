@@ -1,0 +1,193 @@
+"""Carries out the `VerificationOrder` of one instance, across restarts of the agent and the server."""
+
+import asyncio
+import contextlib
+import time
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.jobs.scheduler import Job, JobScheduler, Priority
+from ackctl.agent.provisioning.throttle import Throttle
+from ackctl.agent.replica.received_log import fetch_observation
+from ackctl.agent.timing import Backoff
+from ackctl.agent.verification.checkpoint import Checkpoint
+from ackctl.agent.verification.comparison import Comparison
+from ackctl.agent.verification.reference import RemoteRowHasher
+from ackctl.engines.interface import EngineError
+from ackctl.engines.row_hasher import RowHasher
+from ackctl.protocol.configuration import Configuration, ReplicaRole, VerificationOrder
+from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.verification import VerificationProgress, VerificationReport, VerificationState
+from ackctl.transport.files import write_private_file
+
+CHECKPOINT_FILE_NAME = ".ackctl-verification"
+POLL_INTERVAL = 0.25
+SAVE_INTERVAL = 5.0
+START_SHARE = 1 / 4
+
+_CRASH_STATES = (VerificationState.UNREADABLE, VerificationState.REFERENCE_UNREADABLE)
+
+
+def get_row_hasher(instance: Instance) -> RowHasher:
+    """Raise `EngineError` while the instance has no snapshot that equals a position of the primary's log."""
+    role, observation = instance.state_file.current.configuration.role, instance.observation
+    if observation is None or observation.state is not InstanceState.RUNNING:
+        raise EngineError(f"{instance.name} is not running")
+    if isinstance(role, ReplicaRole) and role.source is None:
+        raise EngineError(f"{instance.name} does not replicate")
+    if (
+        isinstance(role, ReplicaRole) and role.skips_fsync
+    ) or instance.engine.context.unsynced_marker_path.exists():
+        raise EngineError(f"{instance.name} is catching up without fsyncs")
+    if (hasher := instance.engine.get_row_hasher()) is None:
+        raise EngineError(f"the engine of {instance.name} cannot hash rows")
+    return hasher
+
+
+def _get_order(configuration: Configuration) -> VerificationOrder | None:
+    return (configuration.verification or None) if configuration.is_supervised else None
+
+
+def _get_dependencies(configuration: Configuration) -> object:
+    """Return what a comparison must not outlive."""
+    role = configuration.role
+    replication = (role.source, role.skips_fsync) if isinstance(role, ReplicaRole) else None
+    return _get_order(configuration), configuration.incarnation, replication
+
+
+class Verifier:
+    def __init__(self, instance: Instance, jobs: JobScheduler) -> None:
+        self._instance = instance
+        self._jobs = jobs
+        self._job: Job | None = None
+        self._dependencies: object = None
+        self._checkpoint: Checkpoint | None = None
+        self._incarnation: str | None = None
+        """The run of the server for whose files `_checkpoint` holds."""
+        self._saving: asyncio.Future[None] | None = None
+
+    @property
+    def _path(self) -> Path:
+        """It is in the data directory, so a wipe or a rollback of the rows affects it too."""
+        return self._instance.engine.context.data_directory / CHECKPOINT_FILE_NAME
+
+    def follow_configuration(self) -> None:
+        """Call for each accepted configuration. A comparison changes no data, so it awaits no fsync."""
+        instance, configuration = self._instance, self._instance.state_file.current.configuration
+        if (dependencies := _get_dependencies(configuration)) == self._dependencies:
+            return
+        self._dependencies, previous_job, self._job = dependencies, self._job, None
+        if previous_job:
+            previous_job.cancel()
+        if order := _get_order(configuration):
+            # A check that suspects some tables blocks a switchover until they are compared.
+            priority = Priority.URGENT if order.tables else Priority.NORMAL
+            name = f"verification {instance.name}"
+            self._job = self._jobs.start_job(name, priority, lambda job: self._run_order(job, order))
+        elif previous_job:
+            instance.publish_verification(None, None, None)
+
+    async def _run_order(self, job: Job, order: VerificationOrder) -> None:
+        backoff, saved_at = Backoff(POLL_INTERVAL, SAVE_INTERVAL), time.monotonic()
+        while True:
+            checkpoint = await self._load_checkpoint(order)
+            delay = POLL_INTERVAL
+            if checkpoint.report.state is VerificationState.RUNNING:
+                task = asyncio.create_task(self._compare_rows(job, order, checkpoint))
+                try:
+                    while not (await asyncio.wait([task], timeout=POLL_INTERVAL))[0]:
+                        if time.monotonic() - saved_at >= SAVE_INTERVAL:
+                            saved_at = time.monotonic()
+                            backoff.reset()
+                            await self._save_checkpoint(checkpoint)
+                        self._publish_checkpoint(job, checkpoint)
+                finally:
+                    task.cancel()
+                if error := task.exception():
+                    if not isinstance(error, OPERATION_ERRORS):
+                        self._instance.log.error("verification_failed", exc_info=error)
+                    job.progress.set_blocker(describe_error(error))
+                    delay = backoff.schedule_retry(time.monotonic())
+                else:
+                    await self._save_checkpoint(checkpoint)
+            self._publish_checkpoint(job, checkpoint)
+            await asyncio.sleep(delay)
+
+    async def _compare_rows(self, job: Job, order: VerificationOrder, checkpoint: Checkpoint) -> None:
+        instance, configuration = self._instance, self._instance.state_file.current.configuration
+        hasher = get_row_hasher(instance)
+        if self._incarnation != instance.state_file.current.incarnation:
+            raise EngineError(f"{instance.name} has restarted")
+        if not isinstance(configuration.role, ReplicaRole) or order.reference.instance == instance.name:
+            raise EngineError(f"{instance.name} is the primary or its own reference")
+        primary = await fetch_observation(instance, order.primary)
+        if primary is None or primary.incarnation is None:
+            raise EngineError(
+                f"the agent of the primary {order.primary.instance} does not report it as running"
+            )
+        throttle = Throttle(instance, START_SHARE)
+        comparison = Comparison(
+            job,
+            checkpoint,
+            hasher,
+            RemoteRowHasher(instance.host.peers, order.reference, configuration.cluster_id, job.priority),
+            reference_name=order.reference.instance,
+            primary_uuid=primary.incarnation,
+            get_share=throttle.get_share,
+        )
+        pacing = asyncio.create_task(throttle.run())
+        try:
+            await comparison.run()
+        finally:
+            pacing.cancel()
+
+    async def _load_checkpoint(self, order: VerificationOrder) -> Checkpoint:
+        """Read the file again for each run of the server, whose volume may have been replaced."""
+        instance, incarnation = self._instance, self._instance.state_file.current.incarnation
+        checkpoint = Checkpoint(
+            owner=(instance.name, instance.state_file.current.configuration.instance_id),
+            table_names=order.tables,
+            report=VerificationReport(number=order.number),
+        )
+        stored = self._checkpoint
+        # If a crash could not be stored, another scan would repeat it.
+        if stored is None or (incarnation != self._incarnation and stored.report.state not in _CRASH_STATES):
+            stored = None
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                stored = msgspec.json.decode(await asyncio.to_thread(self._path.read_bytes), type=Checkpoint)
+        is_current = stored and (stored.owner, stored.table_names, stored.report.number) == (
+            checkpoint.owner,
+            order.tables,
+            order.number,
+        )
+        self._checkpoint, self._incarnation = stored if stored and is_current else checkpoint, incarnation
+        return self._checkpoint
+
+    async def _save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Without the file, a restart costs only the progress."""
+        if self._saving:
+            await asyncio.wait([self._saving])
+        is_same_run = self._incarnation == self._instance.state_file.current.incarnation
+        if is_same_run or checkpoint.report.state in _CRASH_STATES:
+            self._saving = asyncio.ensure_future(
+                asyncio.to_thread(self._write_file, msgspec.json.encode(checkpoint))
+            )
+            await asyncio.wait([self._saving])
+
+    def _write_file(self, content: bytes) -> None:
+        try:
+            write_private_file(self._path, content, is_durable=True)
+        except OSError as error:
+            self._instance.log.warning("verification_not_stored", error=str(error))
+
+    def _publish_checkpoint(self, job: Job, checkpoint: Checkpoint) -> None:
+        progress = VerificationProgress(
+            compared_bytes=checkpoint.total_size - checkpoint.remaining_size,
+            total_bytes=checkpoint.total_size,
+        )
+        if checkpoint.report.state is VerificationState.RUNNING:
+            progress = replace(progress, rate=job.progress.measure_rate(), blocker=job.progress.get_blocker())
+        self._instance.publish_verification(self._incarnation, checkpoint.report, progress)
