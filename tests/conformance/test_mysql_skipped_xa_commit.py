@@ -1,20 +1,32 @@
-"""A rotation does not wait for an XA COMMIT, so a replica that connects then starts behind it."""
+"""MySQL rotates its log without waiting for an XA COMMIT, which a replica that connects then would skip."""
+
+import asyncio
 
 import pytest
 
 from ackctl.agent.storage.log_tail import truncate_log
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.xa import list_running_statements
-from ackctl.engines.mysql.primary.skipped_commits import parse_owners
+from ackctl.engines.mysql.formats.gtid_owners import parse_owners
+from ackctl.engines.mysql.server import guard_command
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.known_issues import mark_known_issue
+from tests.support.syscall_guard import read_final_notices, start_blocked_rotation, watch_guard
 
 pytestmark = pytest.mark.mysql
 
 ROTATION = "FLUSH LOCAL BINARY LOGS"
 GTID_CHOICES = ["AUTOMATIC", "AUTOMATIC:job", "11111111-1111-1111-1111-111111111111:1"]
-UNOBSERVED = mark_known_issue("a receiver reconnects by itself, also between two polls of the primary")
+
+
+@pytest.fixture
+def short_rotation_timeout(monkeypatch):
+    monkeypatch.setattr(guard_command, "ROTATION_TIMEOUT", 0.05)
+
+
+@pytest.fixture
+def unlimited_rotation_timeout(monkeypatch):
+    monkeypatch.setattr(guard_command, "ROTATION_TIMEOUT", 1000.0)
 
 
 async def start_waiting_commit(primary, replica, session, *, is_first_in_file=False, gtid_next="AUTOMATIC"):
@@ -46,23 +58,16 @@ async def start_waiting_commit(primary, replica, session, *, is_first_in_file=Fa
 
 
 @pytest.mark.parametrize(
-    ("user", "is_polled", "gtid_next"),
-    [
-        ("app", True, "AUTOMATIC"),
-        *(("root", True, gtid_next) for gtid_next in GTID_CHOICES),
-        *(pytest.param(user, False, "AUTOMATIC", marks=UNOBSERVED) for user in ("app", "root")),
-    ],
+    ("user", "gtid_next"), [("app", "AUTOMATIC"), *(("root", gtid_next) for gtid_next in GTID_CHOICES)]
 )
 async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(
-    mysql_cluster, user, is_polled, gtid_next
+    mysql_cluster, short_rotation_timeout, user, gtid_next
 ):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     async with primary.open_root_session() if user == "root" else primary.open_app_session() as session:
         await session.execute("USE app")
         commit = await start_waiting_commit(primary, replica, session, gtid_next=gtid_next)
         await primary.execute_as_root(ROTATION)
-        if is_polled:
-            await primary.engine.read_status()
         write = primary.start_task(primary.write_row("b"))
         await replica.engine.set_source(primary.address, acking=True)
         is_acknowledged = await get_result(commit)
@@ -71,7 +76,59 @@ async def test_acknowledged_xa_commit_is_on_a_replica_after_a_rotation(
     assert not is_acknowledged or applied_set <= (await replica.engine.read_status()).held_set
 
 
-async def test_only_the_commit_before_a_rotation_loses_its_session(mysql_cluster):
+async def test_rotation_waits_for_the_acks_of_an_xa_commit(series_cluster, unlimited_rotation_timeout):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    watch_guard(primary)
+    async with primary.open_app_session() as session, primary.open_root_session() as idle_owner:
+        await idle_owner.execute("SET gtid_next = %s", GTID_CHOICES[-1])
+        await session.execute("XA START 'x'; INSERT INTO items VALUES ('a', ''); XA END 'x'; XA PREPARE 'x'")
+        receiver = replica.engine.find_process()
+        receiver.suspend()
+        await wait_until(lambda: asyncio.to_thread(receiver.status), lambda status: status == "stopped")
+        commit = primary.start_task(session.execute("XA COMMIT 'x'"))
+        status = await primary.wait_for_status(lambda status: status.has_waiting_commits)
+        rotation = await start_blocked_rotation(primary)
+        monitor = primary.engine._process.guard_monitor
+        await wait_until(lambda: asyncio.to_thread(lambda: monitor.is_rotation_delayed or rotation.done()))
+        receiver.resume()
+        await get_result(asyncio.gather(commit, rotation))
+        assert await idle_owner.read_value("SELECT 1")
+    newest_file = (await primary.engine.read_log_inventory()).files[-1]
+    previous_set = await primary.engine.read_previous_set(newest_file)
+    assert previous_set == (await primary.engine.read_status()).applied_set - status.purged_set
+
+
+async def test_acker_that_reconnects_in_the_delay_receives_the_released_commit(
+    series_cluster, unlimited_rotation_timeout
+):
+    """The delay blocks its connection, so the agent releases the commit as for a blocked login."""
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    watch_guard(primary)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session)
+        rotation = await start_blocked_rotation(primary)
+        await replica.engine.set_source(primary.address, acking=True)
+        await primary.wait_for_status(lambda status: status.are_logins_blocked and status.connected_replicas)
+        await primary.engine.set_gate(is_open=False)
+        await primary.engine.set_ack_count(None)
+        assert not await get_result(commit)
+        await get_result(rotation)
+    await replica.wait_until_applied(primary)
+    assert await replica.read_row("a") == ""
+
+
+async def test_rotation_that_blocks_the_guards_query_completes(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    async with primary.open_app_session() as session:
+        commit = await start_waiting_commit(primary, replica, session)
+        await get_result(primary.execute_as_root("SET GLOBAL binlog_checksum = NONE"))
+        assert not await get_result(commit)
+    await primary.engine.stop()
+    assert "commits_disconnected" in dict(await read_final_notices(primary.engine))
+
+
+async def test_only_the_commit_before_a_rotation_loses_its_session(mysql_cluster, short_rotation_timeout):
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     async with primary.open_app_session() as session:
         commit = await start_waiting_commit(primary, replica, session)
@@ -94,7 +151,9 @@ async def test_xa_commit_after_a_rotation_survives_a_reconnection(mysql_cluster)
 
 
 @pytest.mark.parametrize(("is_committed", "has_later_write"), [(False, False), (False, True), (True, False)])
-async def test_xa_commit_before_a_rotation_is_cut_from_the_log(mysql_cluster, is_committed, has_later_write):
+async def test_xa_commit_before_a_rotation_is_cut_from_the_log(
+    mysql_cluster, short_rotation_timeout, is_committed, has_later_write
+):
     primary, replica, reader = await mysql_cluster.start_members(2, ack_count=1)
     async with primary.open_app_session() as session:
         commit = await start_waiting_commit(primary, replica, session)
@@ -106,7 +165,8 @@ async def test_xa_commit_before_a_rotation_is_cut_from_the_log(mysql_cluster, is
             status = await primary.engine.read_status()
         if is_committed:
             await primary.engine.set_ack_count(None)
-            assert await get_result(commit)
+            await primary.wait_for_status(lambda later: status.held_set <= later.applied_set)
+        assert not await get_result(commit)
         await primary.engine.stop()
     order = CutTail.from_checkpoint(status.incarnation, status.applied_set)
     tail = await primary.engine.find_log_tail(order)
@@ -125,7 +185,9 @@ async def test_xa_commit_before_a_rotation_is_cut_from_the_log(mysql_cluster, is
         assert not tail.gtid_set & (await reader.wait_until_applied(primary)).held_set
 
 
-async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(mysql_cluster):
+async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(
+    mysql_cluster, short_rotation_timeout
+):
     primary, replica, reader = await mysql_cluster.start_members(2, ack_count=1)
     async with primary.open_app_session() as session:
         await start_waiting_commit(primary, replica, session)
@@ -139,7 +201,7 @@ async def test_restart_without_a_cut_sends_only_the_commits_that_it_holds(mysql_
     assert (await primary.read_row("a"), await reader.read_row("a")) == ("", "")
 
 
-async def test_restart_completes_only_an_omitted_statement(series_cluster):
+async def test_restart_completes_only_an_omitted_statement(series_cluster, short_rotation_timeout):
     primary, replica = await series_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
     prepare = "XA START {0}; INSERT INTO app.items VALUES ('{1}', ''); XA END {0}; XA PREPARE {0}"

@@ -75,8 +75,6 @@ BUSY_APPLY_RATE = 2.0
 HANDOVER_DURATION = 0.1
 """A primary is read-only within this many seconds of the watch that accompanies that order."""
 MAX_REUSED_STATUS_AGE = 0.025
-ACKER_SHORTAGE_POLL_INTERVAL = 0.01
-"""A status read ends the commits that a reconnecting acker would skip. The gate closes after 0.5 s."""
 
 
 class IncarnationMonitor:
@@ -511,8 +509,6 @@ class IncarnationMonitor:
             is_short_of_ackers = status.is_gate_open and status.connected_acker_count < role.ack_count
             is_busy |= status.has_waiting_commits or is_short_of_ackers
             interval = TIMEOUTS.busy_primary_poll_interval if is_busy else TIMEOUTS.idle_primary_poll_interval
-            if is_short_of_ackers and not status.is_read_only:
-                interval = ACKER_SHORTAGE_POLL_INTERVAL
             interval = self._gate.limit_poll_interval(interval, now)
             is_pending = (
                 status.connected_replicas != role.allowed_replicas

@@ -376,8 +376,11 @@ class MysqlEngine(Engine):
         connection.maintenance.backlog_tuner.add_status(status)
         if error := connection.maintenance.get_data_error():
             status = msgspec.structs.replace(status, is_log_failed=True, replication_error=error)
+        has_uncounted_replica = len(status.connected_replicas) > status.connected_acker_count
         return msgspec.structs.replace(
             status,
+            are_logins_blocked=status.are_logins_blocked
+            or (has_uncounted_replica and self._process.guard_monitor.is_rotation_delayed),
             settings=settings,
             lacks_shutdown_guard=self._process.guard.read_guarded_pid() is None,
             lacks_syscall_guard=not self._process.guard.is_current(self._find_pid()),

@@ -19,12 +19,12 @@ from ackctl.engines.mysql.configuration.files import read_earlier_uuids
 from ackctl.engines.mysql.connection.credentials import MARKER_USER, get_replica_instance
 from ackctl.engines.mysql.connection.redaction import redact_channel
 from ackctl.engines.mysql.connection.sessions import Row, Session
+from ackctl.engines.mysql.formats.gtid_owners import parse_owners
 from ackctl.engines.mysql.log.write_failure import WriteFailureDetector
 from ackctl.engines.mysql.primary.ack_receiver import IS_KILLED_DUMP_THREAD, StuckReadDetector
 from ackctl.engines.mysql.primary.allow_list import UNLOCKED_USERS_QUERY
 from ackctl.engines.mysql.primary.data_files import PENDING_COUNTERS, PROGRESS_COUNTER, DataFileMonitor
 from ackctl.engines.mysql.primary.semi_sync import create_change_tracker
-from ackctl.engines.mysql.primary.skipped_commits import SkippedCommitGuard, parse_owners
 from ackctl.engines.mysql.replica.applier import ApplierReader
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.damaged_relay_log import is_replaceable
@@ -169,7 +169,6 @@ class StatusReader:
         self._filter_removals = create_removal_tracker(context)
         self.thread_cache = ReplicaThreadCache()
         self._stuck_read_detector = StuckReadDetector()
-        self._skipped_commit_guard = SkippedCommitGuard(context.keyring_path)
         self._branch_monitor = xa.BranchMonitor(context)
         self._applier_reader = ApplierReader()
         self._no_op_reader = NoOpReader(
@@ -221,14 +220,6 @@ class StatusReader:
         allowed_replicas = self._get_instances(accounts)
         ack_count = variables["rpl_semi_sync_source_wait_for_replica_count"] if is_semi_sync else None
         acker_count = min(int(counters["source_clients"]), len(connected_replicas))
-        if ack_count and not keeps_readers:
-            is_connected = acker_count >= ack_count and allowed_replicas <= connected_replicas
-            await self._skipped_commit_guard.end_skippable_commits(
-                session,
-                Path(f"{variables['log_bin_basename']}.{self._log_number:06}"),
-                variables["server_uuid"],
-                {row["id"] for row in threads if row["is_dump_thread"]} if is_connected else None,
-            )
         if is_receiver_running or (variables["read_only"] and not is_semi_sync):
             await self._no_op_reader.examine_transactions(
                 session, applied_set - purged_set, variables["server_uuid"], Path(variables["log_bin_index"])

@@ -15,6 +15,9 @@ from ackctl.engines.mysql.connection.sessions import SOCKET_NAME
 from ackctl.engines.mysql.formats.option_values import normalize_value
 from ackctl.engines.mysql.syscall_guard.settings import SETTINGS_VARIABLE, GuardSettings
 
+ROTATION_TIMEOUT = 10.0
+"""Seconds. An agent releases the commits sooner, which spares the replicas a rebuild."""
+
 
 def wrap_command(command: list[str]) -> list[str]:
     if (library := importlib.util.find_spec("pymysql")) is None or library.origin is None:
@@ -51,5 +54,6 @@ def create_environment(context: InstanceContext) -> dict[str, str]:
         keyring_path=str(context.keyring_path.absolute()),
         log_cache_size=_get_number(options, "binlog_cache_size"),
         open_files_limit=_get_number(options, "open_files_limit"),
+        rotation_timeout=ROTATION_TIMEOUT,
     )
     return {SETTINGS_VARIABLE: json.dumps(settings)}

@@ -27,6 +27,7 @@ class GuardReport(msgspec.Struct, frozen=True):
     server_pid: int
     events: list[tuple[int, str, str]]
     """The number, the kind and the message."""
+    is_rotation_delayed: bool = False
 
 
 def _is_server_stopped(process: psutil.Process | None) -> bool:
@@ -43,6 +44,8 @@ class GuardMonitor:
         self._last_event = (0, 0)
         """The server's PID, and the number of its last event that has been delivered."""
         self._wakeup = asyncio.Event()
+        self.is_rotation_delayed = False
+        """The server then holds the lock of the log's index, which a connecting replica needs."""
 
     def update_passwords(self) -> None:
         if (passwords := list_passwords(self._context)) != self._passwords:
@@ -61,7 +64,9 @@ class GuardMonitor:
                         return f"its guard has not answered for {silent_count * PROBE_INTERVAL:g}s"
             finally:
                 probe.cancel()
-            if report := probe.result():
+            report = probe.result()
+            self.is_rotation_delayed = report is not None and report.is_rotation_delayed
+            if report:
                 self._deliver_events(report, add_notice)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(PROBE_INTERVAL):

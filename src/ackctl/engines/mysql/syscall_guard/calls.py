@@ -31,7 +31,7 @@ class FileCreation:
     def __init__(self, call: SuspendedCall) -> None:
         directory_argument, name_address, flags, self.mode = call.arguments[:4]
         self.thread_id, self.flags = call.thread_id, ctypes.c_int(flags).value
-        self.fail, self.return_descriptor = call.fail, call.return_descriptor
+        self.resume, self.fail, self.return_descriptor = call.resume, call.fail, call.return_descriptor
         name = os.fsdecode(read_memory(call.thread_id, name_address, _MAX_PATH_SIZE).partition(b"\0")[0])
         if not os.path.isabs(name):
             directory = ctypes.c_int(directory_argument).value

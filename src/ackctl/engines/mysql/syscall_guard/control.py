@@ -39,7 +39,12 @@ def create_control_files(runtime_directory: str) -> ControlFiles:
 
 
 def _encode_report(server: GuardedServer, last_event_number: int) -> bytes:
-    return json.dumps({"server_pid": server.pid, "events": server.list_events(last_event_number)}).encode()
+    report = {
+        "server_pid": server.pid,
+        "events": server.list_events(last_event_number),
+        "is_rotation_delayed": server.is_rotation_delayed,
+    }
+    return json.dumps(report).encode()
 
 
 def _answer_probe(server: GuardedServer, probe_listener: socket.socket) -> None:

@@ -2,6 +2,7 @@
 
 from ackctl.engines.mysql.syscall_guard.calls import CreationHook
 from ackctl.engines.mysql.syscall_guard.keyring import KeyringHook
+from ackctl.engines.mysql.syscall_guard.log_rotation import LogRotationHook
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
 
 
@@ -12,4 +13,4 @@ def create_file_hooks(server: GuardedServer) -> tuple[CreationHook, ...]:
 
 def create_statement_hooks(server: GuardedServer) -> tuple[CreationHook, ...]:
     """Return the hooks that need SQL. They run from the end of the start until a release or a shutdown."""
-    return ()
+    return (LogRotationHook(server),)

@@ -41,6 +41,7 @@ class GuardedServer:
         """The recovery has ended, and the server is about to accept connections."""
         self.may_shut_down = False
         """The agent has released the server, or is shutting it down."""
+        self.is_rotation_delayed = False
         self._pidfd = pidfd
         # The path through a descriptor fits sun_path, however long the runtime directory's path is.
         self._socket_path = f"/proc/self/fd/{runtime_directory}/{settings.server_socket_name}"

@@ -33,3 +33,5 @@ class GuardSettings(NamedTuple):
     log_cache_size: int
     """The value of binlog_cache_size."""
     open_files_limit: int
+    rotation_timeout: float
+    """Seconds for which a rotation of the binary log waits for commits."""

@@ -1,0 +1,78 @@
+"""Delays the creation of a binary log file until every commit in the previous one has ended.
+
+MySQL itself waits only for commits with an XID event, which XA COMMIT lacks. Previous_gtids of the new file
+would omit that commit, so a receiver would start in the new file, and its first ack would release the commit.
+The server holds the log's lock during the delay, and computes Previous_gtids afterward.
+"""
+
+import contextlib
+import time
+
+from ackctl.engines.mysql.formats.gtid_owners import parse_all_owners
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
+
+_QUERY_TIMEOUT = 1.0
+_MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.0002, 0.02
+_CLIENTS_QUERY = """
+    SELECT processlist_id, processlist_state LIKE 'Waiting for semi-sync ACK%%', EXISTS (
+        SELECT 1 FROM performance_schema.events_statements_current AS statement
+        WHERE statement.thread_id = thread.thread_id AND event_name LIKE 'statement/sql/xa\\_%%')
+    FROM performance_schema.threads AS thread
+    WHERE processlist_id IN %s AND thread_os_id != %s AND processlist_command != 'Sleep'
+        AND name NOT LIKE 'thread/sql/replica%%'
+"""
+
+
+class LogRotationHook:
+    def __init__(self, server: GuardedServer) -> None:
+        self._server = server
+
+    def handle_creation(self, call: FileCreation) -> None:
+        server = self._server
+        if not call.is_log_file(server.settings.log_base):
+            return
+        try:
+            self._end_sessions(self._wait_for_commits(call.thread_id))
+        except QueryError as error:
+            # The rotating statement can hold a lock that the query needs, as for SET GLOBAL binlog_checksum.
+            server.report_event("rotation_unchecked", f"the log rotated before its check: {error}")
+            call.resume()
+            with contextlib.suppress(QueryError):
+                self._end_sessions(self._list_logged_commits(call.thread_id, is_xa_only=True))
+        finally:
+            server.is_rotation_delayed = False
+
+    def _wait_for_commits(self, rotating_thread_id: int) -> list[int]:
+        """Return the sessions whose commits still run after `rotation_timeout`."""
+        started_at = time.monotonic()
+        while session_ids := self._list_logged_commits(rotating_thread_id):
+            if (duration := time.monotonic() - started_at) >= self._server.settings.rotation_timeout:
+                break
+            self._server.is_rotation_delayed = True
+            time.sleep(min(max(duration / 4, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL))
+        return session_ids
+
+    def _list_logged_commits(self, rotating_thread_id: int, *, is_xa_only: bool = False) -> list[int]:
+        """The server assigns a GTID as it logs the commit. One from gtid_next is owned before that."""
+        query = "SELECT @@server_uuid, @@global.gtid_owned"
+        ((server_uuid, gtid_owned),) = self._server.execute(query, timeout=_QUERY_TIMEOUT)
+        origins = {session_id: origin for (origin, _), session_id in parse_all_owners(gtid_owned).items()}
+        if not origins:
+            return []
+        rows = self._server.execute(
+            _CLIENTS_QUERY, tuple(origins), rotating_thread_id, timeout=_QUERY_TIMEOUT
+        )
+        return [
+            session_id
+            for session_id, is_waiting, is_xa in rows
+            if is_xa or (not is_xa_only and (is_waiting or origins[session_id].startswith(server_uuid)))
+        ]
+
+    def _end_sessions(self, session_ids: list[int]) -> None:
+        """A client without a connection cannot see the success of a commit that the replicas skip."""
+        for session_id in session_ids:
+            self._server.kill_session(session_id)
+        if session_ids:
+            message = f"disconnected sessions {session_ids}, whose commits waited for acks in a log rotation"
+            self._server.report_event("commits_disconnected", message)
