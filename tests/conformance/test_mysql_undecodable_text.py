@@ -20,5 +20,5 @@ async def test_maintenance_statement_that_is_not_utf8_is_a_no_op(mysql_cluster):
 async def test_unreadable_transaction_is_not_proved_a_no_op(mysql_cluster):
     (replica,) = await mysql_cluster.start_copies(1)
     await replica.execute_as_root("FLUSH SLOW LOGS")
-    with mock.patch("ackctl.engines.mysql.replica.no_ops.open_log", side_effect=OSError):
+    with mock.patch("ackctl.engines.mysql.server.log_search.open_log", side_effect=OSError):
         assert not (await replica.engine.read_status()).no_op_set

@@ -36,7 +36,7 @@ def pytest_collection_modifyitems(config, items):
 
     def is_quick(item):
         starts_servers = {"mysql", "etcd"} & {marker.name for marker in item.iter_markers()}
-        starts_fleet = "start_fleet" in item.fixturenames
+        starts_fleet = {"start_fleet", "start_scenario", "mysqld_path"} & set(item.fixturenames)
         return not (starts_servers or starts_fleet or get_function_id(item.nodeid) in durations)
 
     def get_rank(item):
