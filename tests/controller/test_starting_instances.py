@@ -6,14 +6,16 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from ackctl.config.spec import HostSpec
 from ackctl.controller.agents import client
+from ackctl.controller.state.schema import StoredHost
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import InstanceState
 from tests.controller.test_recovery import create_acker, create_primary, recover_entries
 
 HOSTS = {
-    name: SimpleNamespace(agent_id=name, spec=SimpleNamespace(zone="a", address=f"{name}:7400"))
+    name: StoredHost(agent_id=name, spec=HostSpec(zone="a", address=f"{name}:7400"))
     for name in ("a1", "a2", "a3", "a4")
 }
 PROGRESSING = ActivityState.PROGRESSING
