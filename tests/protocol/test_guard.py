@@ -409,9 +409,11 @@ def test_unsafe_change_is_refused(refusal):
 
 
 def test_every_check_has_a_refusal():
-    """test_guard_recovery.py has the refusals of recovery.py."""
+    """test_guard_recovery.py and test_guard_rows.py have the refusals of recovery.py and rows.py."""
     paths = [
-        path for path in Path(guard.__file__).parent.glob("*.py") if path.stem not in ("errors", "recovery")
+        path
+        for path in Path(guard.__file__).parent.glob("*.py")
+        if path.stem not in ("errors", "recovery", "rows")
     ]
     assert find_untested_checks(paths, REFUSALS) == []
 

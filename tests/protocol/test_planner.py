@@ -14,6 +14,10 @@ from ackctl.protocol.safety.guard import UnsafeTransitionError, check_step
 from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, get_kinds
 
 GROW = "add_instance start_clone finish_provisioning mark_caught_up start_acking"
+VERIFY = "compare_rows rows_verified"
+VERIFIED_GROW = (
+    f"add_instance start_clone {VERIFY} {VERIFY} finish_provisioning mark_caught_up start_acking {VERIFY}"
+)
 SHRINK = "begin_removal stop_instance delete_instance"
 
 
@@ -36,13 +40,13 @@ def test_resize_steps(initial, declared, expected):
 
 @pytest.mark.parametrize(
     ("instance", "handover"),
-    [("db-2", ""), ("db-1", "start_switchover gate_writes promote")],
+    [("db-2", GROW), ("db-1", f"{VERIFIED_GROW} start_switchover gate_writes promote")],
 )
 def test_replacement_grows_before_it_shrinks(instance, handover):
     cluster = PlannedCluster()
     cluster.record = commands.request_replacement(cluster.record, instance)
     kinds = get_kinds(cluster.run_for(5))
-    assert kinds.startswith(f"{GROW} {handover}") and kinds.endswith(f"{SHRINK} complete_resize")
+    assert kinds.startswith(handover) and kinds.endswith(f"{SHRINK} complete_resize")
     assert instance not in cluster.record.instances
 
 

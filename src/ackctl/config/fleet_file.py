@@ -28,6 +28,7 @@ FLEET_UNITS = {
     "recovery_time": DURATION,
     "log_retention": SIZE,
     "max_log_size": SIZE,
+    "verify_interval": DURATION,
 }
 _REQUIRED_PLACEHOLDERS = {"engine": "sim", "replicas": 1, "ack_count": 1, "ack_floor": 1}
 

@@ -106,6 +106,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             description='Confines planned switchovers to a daily window, such as "02:00-04:00 Europe/Berlin".'
         ),
     ] = UNSET
+    verify_interval: Annotated[
+        float | UnsetType,
+        Meta(description="The time from one comparison of all rows to the next. The default is none."),
+    ] = UNSET
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()

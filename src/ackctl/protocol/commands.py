@@ -15,6 +15,7 @@ from ackctl.protocol.record import (
     RequestedReplacement,
     Switchover,
 )
+from ackctl.protocol.rows import Tables, Verification, merge_tables
 from ackctl.protocol.safety.invariant import Durability
 
 
@@ -124,14 +125,51 @@ def request_removal(record: ClusterRecord, instance: str) -> ClusterRecord:
     return _store_request(record, instance, RequestedRemoval())
 
 
+def _check_donor(record: ClusterRecord, replaced: InstanceRecord, name: str) -> None:
+    donor = _get_instance(record, name)
+    if donor.defect or donor.is_leaving or not donor.has_data:
+        state = f"is {donor.defect_kind}" if donor.defect else "is being cloned or removed"
+        raise CommandError(f"{record.name}: the donor {name} {state}; choose another donor")
+    for other in record.instances.values():
+        if other is replaced or other.is_removed:
+            continue
+        if other.requested_donor not in (None, name) and not other.is_leaving:
+            raise CommandError(
+                f"{record.name}: the replacement of {other.name} has donor={other.requested_donor}; "
+                "choose the same donor, or wait until it is complete"
+            )
+        is_new = other.added_generation > record.completed_generation or other.is_repair
+        has_other_donor = other.cloned_from not in (None, name) and (other.clone_order or other.has_data)
+        if replaced.replacement_cause and is_new and has_other_donor and not other.is_caught_up:
+            raise CommandError(
+                f"{record.name}: the successor {other.name} has donor={other.cloned_from} already; "
+                f"run `ackctl replace {record.name} {other.name} --donor {name}`"
+            )
+
+
 def request_replacement(
-    record: ClusterRecord, instance: str, to_host: str | None = None, *, is_drain: bool = False
+    record: ClusterRecord,
+    instance: str,
+    to_host: str | None = None,
+    *,
+    is_drain: bool = False,
+    donor: str | None = None,
 ) -> ClusterRecord:
     if (holder := record.instances.get(instance)) and holder.needs_deletion_permit:
         require_managed(record)
         record = record_updates.update_instance(record, instance, is_loss_accepted=True)
         return start_generation(record, record.spec)
-    replaced, request = _get_instance(record, instance), RequestedReplacement(to_host, is_drain=is_drain)
+    replaced, request = (
+        _get_instance(record, instance),
+        RequestedReplacement(to_host, is_drain=is_drain, donor=donor),
+    )
+    if replaced.has_disputed_rows and not is_drain:
+        record = record_updates.update_instance(record, instance, is_difference_accepted=True)
+        record = start_generation(record, record.spec)
+        if replaced.request and not (to_host or donor):
+            return record
+    if donor and replaced.request != request:
+        _check_donor(record, replaced, donor)
     if not is_in_declared_size(record, instance):
         raise CommandError(
             f"{record.name}: {instance} is being removed; raise replicas to add a new instance"
@@ -189,6 +227,21 @@ def cancel_resize(record: ClusterRecord) -> ClusterRecord:
     return replace(start_generation(record, previous_spec), previous_spec=None)
 
 
+def request_verification(record: ClusterRecord, tables: Tables, now: float) -> ClusterRecord:
+    """A request during a verification extends it. Empty `tables` stands for all tables."""
+    _require_primary(record)
+    verification = Verification(requested_at=now, tables=tables)
+    if (current := record.verification) and current.finished_at is None:
+        tables = merge_tables(tables, current.tables)
+        verification = replace(current, requested_at=now, tables=tables, is_started=False)
+    return replace(record, verification=verification, is_verification_waived=False)
+
+
+def waive_verification(record: ClusterRecord) -> ClusterRecord:
+    _require_primary(record)
+    return replace(record, is_verification_waived=True)
+
+
 def set_paused(record: ClusterRecord, is_paused: bool) -> ClusterRecord:
     return replace(record, is_paused=is_paused)
 
@@ -208,6 +261,8 @@ def request_switchover(record: ClusterRecord, target: str | None, now: float) ->
         instance = _get_instance(record, target)
         if instance is primary:
             raise CommandError(f"{record.name}: {target} is the primary already")
+        if instance.defect:
+            raise CommandError(f"{record.name}: {target} is {instance.defect_kind}; choose another replica")
         if instance.is_leaving or instance.replacement_cause or not instance.has_data:
             raise CommandError(f"{record.name}: {target} is being cloned or removed; choose another replica")
     return replace(record, switchover=Switchover(requested_at=now, target=target))

@@ -189,6 +189,16 @@ def derive_id(cluster_secret: str, subject: str) -> str:
     return hashlib.sha256(f"id/{subject}/{cluster_secret}".encode()).hexdigest()[:16]
 
 
+class ManifestRows(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """What a recovery needs of a member's `RowState`."""
+
+    is_unverified: bool = False
+    is_diverged: bool = False
+    is_suspect: bool = False
+    blocks_promotion: bool = False
+    suspect_sequence: int = 0
+
+
 class ManifestMember(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     instance_id: str
     host: str
@@ -198,6 +208,7 @@ class ManifestMember(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     is_removed: bool = False
     is_replacement_requested: bool = False
     failover_checkpoint: GtidSet | UnsetType = UNSET
+    rows: ManifestRows | UnsetType = UNSET
 
 
 class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

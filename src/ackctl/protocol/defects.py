@@ -10,6 +10,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 class DefectKind(StrEnum):
     ERRANT = "errant"
     INCOMPLETE = "incomplete"
+    DIVERGED = "diverged"
     WIPED = "wiped"
     LOG_PURGED = "log_purged"
     REUSE_FAILED = "reuse_failed"

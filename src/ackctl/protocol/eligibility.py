@@ -22,6 +22,8 @@ class DefectRule(NamedTuple):
     """The copy acks while fewer than this many others do."""
     is_shown_by_gtids: bool = False
     """While the copy acks, its GTID sets show whether the defect has ended and whether it can be promoted."""
+    stays_attached: bool = False
+    """The copy also replicates while it does not ack, so that it can ack again and be compared again."""
     ends_with_primary: bool = False
     """The copy's data is intact, and another primary may be able to serve it."""
 
@@ -29,6 +31,7 @@ class DefectRule(NamedTuple):
 DEFECT_RULES = {
     DefectKind.ERRANT: DefectRule(lambda record: record.spec.ack_floor, is_shown_by_gtids=True),
     DefectKind.INCOMPLETE: DefectRule(lambda record: record.ack_count, is_shown_by_gtids=True),
+    DefectKind.DIVERGED: DefectRule(lambda record: record.ack_count, stays_attached=True),
     DefectKind.WIPED: DefectRule(),
     DefectKind.LOG_PURGED: DefectRule(ends_with_primary=True),
     DefectKind.REUSE_FAILED: DefectRule(),
@@ -50,20 +53,38 @@ def needs_other_primary(instance: InstanceRecord) -> bool:
     return instance.defect is not None and DEFECT_RULES[instance.defect.kind].ends_with_primary
 
 
-def may_ack(record: ClusterRecord, replica: InstanceRecord) -> bool:
-    primary = record.primary_instance
+def may_ack(record: ClusterRecord, replica: InstanceRecord, sound_acker_count: int = 0) -> bool:
+    """`sound_acker_count` counts the working ackers without a defect.
+
+    A write that only a copy with a defect has received blocks a failover, so that copy is no spare acker.
+    """
+    defect, primary = replica.defect, record.primary_instance
+    if (
+        defect
+        and DEFECT_RULES[defect.kind].stays_attached
+        and not needs_acks(record, defect.kind, sound_acker_count)
+    ):
+        return False
     is_local = primary is not None and replica.placement.zone == primary.placement.zone
     return not (replica.is_defective or (record.spec.cross_zone_acks and is_local))
 
 
+def has_lasting_defect(instance: InstanceRecord) -> bool:
+    return instance.defect is not None and not has_transient_defect(instance)
+
+
+def has_promotable_rows(instance: InstanceRecord) -> bool:
+    return not (instance.rows.difference or instance.rows.blocks_promotion)
+
+
 def may_promote(instance: InstanceRecord) -> bool:
     """Rule 9 also requires its GTID sets to be complete. Only accepted data loss promotes another copy."""
-    return instance.defect is None or has_transient_defect(instance)
+    return not has_lasting_defect(instance) and has_promotable_rows(instance)
 
 
 def has_valid_data(cluster: ClusterEvidence, instance: InstanceRecord, now: float) -> bool:
     """Return whether `instance` has no defect, recorded or reported for longer than the grace period."""
-    if instance.is_removed or not may_promote(instance) or cluster.is_errant_acker(instance):
+    if instance.is_removed or has_lasting_defect(instance) or cluster.is_errant_acker(instance):
         return False
     observation = cluster.get_live_observation(instance) if is_past_grace_period(instance, now) else None
     return not (observation and cluster.get_missing_set(observation))
@@ -91,7 +112,7 @@ def may_donate(cluster: ClusterEvidence, instance: InstanceRecord, now: float) -
         return False
     return instance is cluster.primary or (
         has_valid_data(cluster, instance, now)
-        and not (instance.reuse or is_past_grace_period(instance, now))
+        and not (instance.reuse or instance.rows.suspicions or is_past_grace_period(instance, now))
         and not (cluster.get_errant_set(observation) or cluster.get_missing_set(observation))
         and can_replicate_from(get_applied_position(observation), primary)
     )

@@ -7,7 +7,7 @@ MAX_SUSPECT_COUNT = 16
 
 
 class SuspectTable(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A transaction that this instance has logged as the primary may leave other rows on its replicas."""
+    """The rows of `table` may differ: on every replica if the primary reports it, else on the reporter."""
 
     sequence: int
     """Rises for each instance, also across agent restarts. The planner acts on each value once."""
@@ -15,10 +15,20 @@ class SuspectTable(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`SCHEMA.TABLE`, or None for all tables."""
     reason: str
     """For the event log. It names no value of a row."""
+    blocks_promotion: bool = False
+    """Clients may have seen values that only the primary has, so a failover could lose them."""
+    doubts_reporter: bool = False
+    """The primary's own rows may be the wrong ones, so a difference does not show that a replica's are."""
 
 
 def append_suspect(
-    suspects: tuple[SuspectTable, ...], table: str | None, reason: str, now: float
+    suspects: tuple[SuspectTable, ...],
+    table: str | None,
+    reason: str,
+    now: float,
+    *,
+    blocks_promotion: bool = False,
+    doubts_reporter: bool = False,
 ) -> tuple[SuspectTable, ...]:
     """Return `suspects` with a new entry for `table`, which replaces the earlier entries that it covers.
 
@@ -27,5 +37,17 @@ def append_suspect(
     sequence = max(suspects[-1].sequence + 1 if suspects else 1, int(now * 1000))
     others = tuple(suspect for suspect in suspects if suspect.table != table)
     if table is None or len(others) >= MAX_SUSPECT_COUNT:
-        return (SuspectTable(sequence=sequence, table=None, reason=reason),)
-    return (*others, SuspectTable(sequence=sequence, table=table, reason=reason))
+        table, others = None, ()
+    replaced = [suspect for suspect in suspects if suspect not in others]
+    blocks_promotion |= any(suspect.blocks_promotion for suspect in replaced)
+    doubts_reporter |= any(suspect.doubts_reporter for suspect in replaced)
+    return (
+        *others,
+        SuspectTable(
+            sequence=sequence,
+            table=table,
+            reason=reason,
+            blocks_promotion=blocks_promotion,
+            doubts_reporter=doubts_reporter,
+        ),
+    )

@@ -57,8 +57,14 @@ def migrate_record_v1(record: Document) -> None:
 
 
 def migrate_record_v4(record: Document) -> None:
-    """Versions 1 to 4 stored a defect as a cause of a replacement."""
+    """Versions 1 to 4 stored a defect as a cause of a replacement, and did not verify rows.
+
+    The members count as verified, except those that an unfinished change or repair is adding.
+    """
     for instance in record["instances"].values():
+        is_new = instance.get("added_generation", 0) > max(record["completed_generation"], 1)
+        if record["established_ack_count"] and (is_new or not instance.get("has_data")):
+            instance["rows"] = {"is_cloned": True}
         if instance.get("detected_cause") in ("errant", "incomplete", "wiped", "log_purged", "reuse_failed"):
             instance["defect"] = {"kind": instance.pop("detected_cause")}
 

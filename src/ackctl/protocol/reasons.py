@@ -410,13 +410,21 @@ class FailoverUnsafe(Reason, frozen=True):
     cluster: str
     instances: tuple[str, ...]
     discontinuous_instances: tuple[str, ...] = ()
+    differing_instances: tuple[str, ...] = ()
 
     def describe(self) -> str:
         suffix = self._format(
             "; {discontinuous_instances} restarted, and may have lost received transactions "
             "in a reboot or a restore"
         )
-        return super().describe() + (suffix if self.discontinuous_instances else "")
+        rows_suffix = self._format(
+            "; the rows of {differing_instances} differ, or may differ, from the primary's"
+        )
+        return (
+            super().describe()
+            + (suffix if self.discontinuous_instances else "")
+            + (rows_suffix if self.differing_instances else "")
+        )
 
 
 class SettingsDiffer(Reason, frozen=True):

@@ -23,6 +23,7 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming
+from ackctl.protocol.rows import RowState, Verification
 from ackctl.protocol.safety.invariant import Durability, Member
 
 FIRST_EPOCH = 1
@@ -47,6 +48,8 @@ class ReplacementCause(StrEnum):
     PROVISIONING_FAILED = "provisioning_failed"
 
 
+VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
+
 CRASH_LOOP_RESTART_COUNT = 5
 """The most entries of `restart_times`. Fewer restarts without a catch-up are no crash loop."""
 
@@ -57,6 +60,7 @@ class RequestedReplacement(Struct, frozen=True, tag=True, omit_defaults=True, fo
     """The successor could not be provisioned on `to_host`. The attempts continue, on no other host."""
     is_drain: bool = False
     """The rollout of a drain has requested it, so `uncordon` withdraws it."""
+    donor: str | None = None
 
 
 class RequestedRemoval(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -139,6 +143,9 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     detected_cause: ReplacementCause | None = None
     """Why the planner replaces the instance."""
     defect: Defect | None = None
+    rows: RowState = RowState()
+    is_difference_accepted: bool = False
+    """An operator has decided for the primary's rows, and against `rows.difference`."""
     is_leaving: bool = False
     """The removal has begun: the instance is detached and does not ack again."""
     stopped_at: float | None = None
@@ -201,6 +208,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         ) and not self.is_loss_accepted
 
     @property
+    def has_disputed_rows(self) -> bool:
+        """It has diverged, and its rows may be the right ones."""
+        difference = self.rows.difference
+        return difference is not None and not (difference.is_outvoted or self.is_difference_accepted)
+
+    @property
     def is_defective(self) -> bool:
         """It has a defect with which it must not attach."""
         return self.defect is not None and not self.defect.may_still_ack
@@ -227,6 +240,10 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
     @property
     def replacement_host(self) -> str | None:
         return self.request.to_host if isinstance(self.request, RequestedReplacement) else None
+
+    @property
+    def requested_donor(self) -> str | None:
+        return self.request.donor if isinstance(self.request, RequestedReplacement) else None
 
     @property
     def holds_slot(self) -> bool:
@@ -408,6 +425,13 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     orphans: tuple[Orphan, ...] = ()
     is_imported: bool = False
     """ackctl did not create the cluster."""
+    verification: Verification | None = None
+    full_verification_at: float | None = None
+    """When a `verification` of all tables last ended."""
+    verification_error: str | None = None
+    """Why no rows are compared until the next request or promotion."""
+    is_verification_waived: bool = False
+    """An operator lets the pending removals and switchover proceed without comparisons."""
 
     @property
     def cluster_id(self) -> str:

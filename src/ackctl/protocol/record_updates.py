@@ -1,12 +1,14 @@
 """Copying edits of a record. `configure_instance` is the only way in which a configuration changes."""
 
+from collections.abc import Collection
 from typing import Any
 
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, Version
-from ackctl.protocol.defects import Defect
+from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.rows import RowCheck
 
 
 def issue_version(record: ClusterRecord) -> ClusterRecord:
@@ -70,6 +72,39 @@ def record_defect(record: ClusterRecord, name: str, defect: Defect, now: float) 
     if not defect.may_still_ack:
         record = detach_instance(record, name, now)
     return update_instance(record, name, defect=defect, detected_cause=None)
+
+
+def clear_defect(record: ClusterRecord, name: str) -> ClusterRecord:
+    """Another defect can have hidden that the copy has diverged."""
+    is_diverged = record.instances[name].rows.difference is not None
+    defect = Defect(DefectKind.DIVERGED, may_still_ack=True) if is_diverged else None
+    return update_instance(record, name, defect=defect)
+
+
+def clear_row_difference(record: ClusterRecord, name: str) -> ClusterRecord:
+    instance = record.instances[name]
+    is_only_defect = instance.defect == Defect(DefectKind.DIVERGED, may_still_ack=True)
+    return update_instance(
+        record,
+        name,
+        rows=replace(instance.rows, difference=None),
+        defect=None if is_only_defect else instance.defect,
+        is_difference_accepted=False,
+    )
+
+
+def add_row_check(
+    record: ClusterRecord, check: RowCheck, names: Collection[str] | None = None
+) -> ClusterRecord:
+    """`names` defaults to every copy that has data or is being cloned, and is not known to differ."""
+    for name, instance in record.instances.items():
+        may_have_data = instance.has_data or instance.clone_order or instance.failed_donors
+        is_selected = may_have_data and not instance.rows.difference if names is None else name in names
+        if is_selected and not (
+            instance.is_defective or (record.primary and record.primary.instance == name)
+        ):
+            record = update_instance(record, name, rows=instance.rows.add_check(check))
+    return record
 
 
 def detach_instance(record: ClusterRecord, name: str, now: float) -> ClusterRecord:

@@ -13,6 +13,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait, XaTransactionsUnresolved
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
+from ackctl.protocol.verification_reasons import VerifyingSuspectTables
 from ackctl.protocol.view import ClusterView
 
 
@@ -36,7 +37,7 @@ def get_cluster_state(
         return ClusterState.RELEASED if record.disposition is Disposition.RELEASE else ClusterState.DELETED
     if isinstance(outcome.reason, Converged):
         return ClusterState.READY
-    if isinstance(outcome.reason, ReplicaLagging | XaTransactionsUnresolved):
+    if isinstance(outcome.reason, ReplicaLagging | XaTransactionsUnresolved | VerifyingSuspectTables):
         return ClusterState.DEGRADED
     is_in_service = not record.is_ended and record.disposition is not Disposition.DELETION
     if (
@@ -86,6 +87,8 @@ def get_instance_state(
     instance, observation = record.instances[instance_name], observations.get(instance_name)
     if instance.is_removed:
         return instance.configuration.lifecycle.value
+    if instance.rows.difference:
+        return str(DefectKind.DIVERGED)
     if instance.is_defective:
         return str(instance.replacement_cause)
     if instance.is_leaving:

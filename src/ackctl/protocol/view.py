@@ -102,7 +102,14 @@ class ClusterView(ClusterEvidence):
         is_candidate = instance.added_generation > 1 and not self.is_acker(instance)
         if is_candidate and instance.placement.zone == self._saturated_zone:
             return False
-        return eligibility.may_ack(self.record, instance)
+        return eligibility.may_ack(self.record, instance, self._sound_acker_count if instance.defect else 0)
+
+    @functools.cached_property
+    def _sound_acker_count(self) -> int:
+        return sum(
+            self.is_acker(replica) and not (replica.defect or self.has_acker_failed(replica))
+            for replica in self.replicas
+        )
 
     @functools.cached_property
     def _saturated_zone(self) -> str | None:
@@ -146,6 +153,7 @@ class ClusterView(ClusterEvidence):
         role = replica.configuration.role
         return (
             replica.is_caught_up
+            and not eligibility.has_lasting_defect(replica)
             and isinstance(role, ReplicaRole)
             and role.source is not None
             and (role.acking or not self.is_ack_eligible(replica))

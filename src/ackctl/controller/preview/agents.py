@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from ackctl.controller.monitoring.comparisons import estimate_comparison
 from ackctl.protocol import reuse
 from ackctl.protocol.basis import has_basis
 from ackctl.protocol.configuration import (
@@ -22,6 +23,7 @@ from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivitySt
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import CloneTiming, InstanceState, Observation, SettingsReport
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.verification import Difference, VerificationReport, VerificationState
 from ackctl.protocol.view import ClusterView
 
 _STATES_BY_LIFECYCLE = {
@@ -48,6 +50,8 @@ class ModeledAgents:
         self._completion_times: dict[tuple[str, int], float] = {}
         """By instance and clone attempt."""
         self._catch_up_times: dict[str, float] = {}
+        self._comparison_times: dict[int, float] = {}
+        """By the number of the order."""
         primary = observations.get(record.primary.instance) if record.primary else None
         commit_rate = primary.apply_rate if primary else 0.0
         inputs = record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
@@ -63,7 +67,11 @@ class ModeledAgents:
         return self._durations.is_copy_rate_assumed
 
     def get_next_completion(self, now: float) -> float | None:
-        times = (*self._completion_times.values(), *self._catch_up_times.values())
+        times = (
+            *self._completion_times.values(),
+            *self._catch_up_times.values(),
+            *self._comparison_times.values(),
+        )
         return min((time for time in times if time > now), default=None)
 
     def create_observations(self, record: ClusterRecord, now: float) -> dict[str, Observation]:
@@ -129,12 +137,31 @@ class ModeledAgents:
             clone_precondition_error=observed.clone_precondition_error if observed else None,
             may_omit_data=observed is not None and observed.may_omit_data,
             settings=self._predict_settings(instance.name, incarnation),
+            verification=self._observe_comparison(instance, now),
+            nondeterministic_tables=observed.nondeterministic_tables if observed else frozenset(),
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
         if observed and observed.incarnation == incarnation and self._uses_observed_logs(record):
             return _copy_log(observed, observation)
         return observation
+
+    def _observe_comparison(self, instance: InstanceRecord, now: float) -> VerificationReport | None:
+        """Rows are assumed to be equal, unless they are known to differ."""
+        if not (order := instance.configuration.verification):
+            return None
+        if order.number not in self._comparison_times:
+            seconds = estimate_comparison(self._observed, self._initial_record, instance.name, order.number)
+            self._comparison_times[order.number] = now + seconds
+        if now < self._comparison_times[order.number]:
+            return VerificationReport(number=order.number)
+        if instance.rows.difference is None:
+            return VerificationReport(number=order.number, state=VerificationState.EQUAL)
+        tables = sorted(instance.rows.difference.tables) or [""]
+        differences = tuple(Difference(table=table, reference=order.reference.instance) for table in tables)
+        return VerificationReport(
+            number=order.number, state=VerificationState.DIFFERENT, differences=differences
+        )
 
     def _uses_observed_logs(self, record: ClusterRecord) -> bool:
         """An election depends on the real logs. While a primary takes writes, their reports are outdated."""

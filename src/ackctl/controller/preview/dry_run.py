@@ -2,11 +2,15 @@
 
 from collections.abc import Iterator, Mapping
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from ackctl.api.types import ClusterPlan, PlannedStep
 from ackctl.config.units import format_duration, format_rate
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.zones import survives_primary_zone_loss
+from ackctl.controller.monitoring.comparisons import estimate_comparison
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
 from ackctl.controller.preview.log_history import describe_lost_history
@@ -18,6 +22,7 @@ from ackctl.protocol.reasons import Converged, Paused, Reason
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.reuse import assess_data
 from ackctl.protocol.safety.guard import UnsafeTransitionError
+from ackctl.protocol.steps.verification import CompareRows, ConfirmRows, FinishVerification
 from ackctl.protocol.view import ClusterView
 
 ROUND_TRIP_SECONDS = 0.03
@@ -25,7 +30,13 @@ ROUND_TRIP_SECONDS = 0.03
 MAX_STEP_COUNT = 2000
 MIN_WARNED_CLONE_DURATION = 60.0
 """Seconds. An error in a shorter estimate does not need a warning."""
-_OMITTED_STEPS = steps.FinishProvisioning, steps.MarkCaughtUp, steps.MarkDurable
+_OMITTED_STEPS = (
+    steps.FinishProvisioning,
+    steps.MarkCaughtUp,
+    steps.MarkDurable,
+    ConfirmRows,
+    FinishVerification,
+)
 """These record progress and change nothing."""
 
 
@@ -38,7 +49,11 @@ class ClusterRun:
         now: float,
     ) -> None:
         self.step_count = 0
-        self._record = self._initial_record = record
+        # A periodic verification delays no change, and would keep a plan from ever being empty.
+        self._record = self._initial_record = replace(
+            record, spec=replace(record.spec, verify_interval=UNSET)
+        )
+        self._awaits_verification = record.verification is not None and not record.verification.is_started
         self._view = ClusterView(record, observations, now)
         self._retained_copies = create_retained_statuses(self._view, resources)
         self._agents = ModeledAgents(record, observations, resources.list_clone_timings(record.spec.engine))
@@ -52,7 +67,9 @@ class ClusterRun:
 
     @property
     def is_complete(self) -> bool:
-        return self._error is not None or isinstance(self._reason, Converged)
+        verification = self._record.verification
+        is_verifying = self._awaits_verification and verification and verification.finished_at is None
+        return self._error is not None or (isinstance(self._reason, Converged) and not is_verifying)
 
     def add_warning(self, warning: str) -> None:
         self._warnings[warning] = None
@@ -138,6 +155,13 @@ class ClusterRun:
             case steps.ReuseInstance(instance=name):
                 reason = assess_data(self._view, self._initial_record.instances[name])
                 return steps.ReuseInstance(name, reason.describe()).describe()
+            case CompareRows(instance=name):
+                seconds = estimate_comparison(self._view.observations, self._initial_record, name)
+                return (
+                    f"{step.describe()}, in about {format_duration(round(seconds))}"
+                    if seconds >= 1
+                    else step.describe()
+                )
             case steps.DeleteInstance(instance=name):
                 return f"prove the removal again and delete the data of {name}"
             case steps.Promote(member=member) if not isinstance(step, steps.PromoteWithDataLoss):

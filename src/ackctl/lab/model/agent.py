@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ackctl.lab.model import database, durations, log_tail, relay_log, safety
+from ackctl.lab.model import database, durations, log_tail, relay_log, rows, safety
 from ackctl.lab.model.gate import decide_node_gate
 from ackctl.lab.model.state import (
     ACKS_FAIL,
@@ -78,7 +78,7 @@ def supervise_instance(world: World, name: str) -> bool:
     if relay_log.repair_relay_log(world, node):
         return True
     if node.confirmed_version == configuration.version:
-        return False
+        return rows.compare_rows(world, node)
     if not configuration.is_supervised:
         return _remove_instance(world, node, configuration)
     if node.incarnation is not None and node.incarnation == configuration.restarted_incarnation:
@@ -166,7 +166,7 @@ def _advance_clone(world: World, node: Node, order: CloneOrder) -> bool:
         # Waiting commits block a clone from a primary.
         return False
     else:
-        node.clone_snapshot = donor.applied
+        node.clone_snapshot, node.row_faults = donor.applied, donor.row_faults
     return True
 
 
@@ -422,5 +422,6 @@ def observe_instance(world: World, node: Node) -> Observation | None:
         connected_replicas=frozenset([replica.name for replica in replicas]),
         connected_acker_count=sum(map(database.is_acking, replicas)),
         is_gate_open=node.is_gate_open,
+        verification=rows.get_report(node),
         released_at=node.released_at,
     )

@@ -10,6 +10,7 @@ from ackctl.lab.model.state import World
 from ackctl.protocol import commands, lifecycle_commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.rows import ALL_TABLES
 from ackctl.protocol.safety.guard import Command, check_transition
 
 Arguments = ParamSpec("Arguments")
@@ -40,7 +41,13 @@ def resize_cluster(world: World, replicas: int, ack_count: int, ack_floor: int) 
 
 
 def replace_instance(world: World, name: str) -> bool:
+    instance = world.record.instances.get(name)
+    world.has_accepted_difference |= instance is not None and instance.has_disputed_rows
     return _run_command(world, commands.request_replacement, name)
+
+
+def request_verification(world: World) -> bool:
+    return _run_command(world, commands.request_verification, ALL_TABLES, world.now)
 
 
 def cancel_resize(world: World) -> bool:

@@ -3,7 +3,7 @@
 import math
 
 from ackctl.controller.capacity.zones import count_members
-from ackctl.lab.model import agent, disk, durations, relay_log, safety
+from ackctl.lab.model import agent, disk, durations, relay_log, rows, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
     CONFIGURATIONS_HELD,
@@ -111,6 +111,7 @@ def store_record(world: World, record: ClusterRecord) -> None:
             world.nodes[name] = Node(name, instance.placement.zone)
     invalidate_outcomes(world)
     safety.check_stored_record(world, previous_record)
+    rows.check_stored_record(world, previous_record)
 
 
 def run_planner(world: World, controller_index: int) -> planner.Progress | None:

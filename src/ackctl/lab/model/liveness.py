@@ -103,6 +103,8 @@ def check_completion(execution: Execution) -> str:
             execution.run_action((commands.replace_instance, (name,)))
             run_until_idle(execution)
             ending = "ready after reported data loss"
+    if world.row_fault_count:
+        _resolve_differences(execution)
     # Each faulty instance can halt a restart once.
     for _ in range(len(world.nodes) * world.has_faults):
         if world.record.restart and world.record.restart.failure:
@@ -121,6 +123,21 @@ def check_completion(execution: Execution) -> str:
         raise ViolationError("liveness", f"{type(outcome).__name__}: {outcome.reason.describe()}")
     _check_ready_cluster(execution)
     return ending
+
+
+def _resolve_differences(execution: Execution) -> None:
+    """Verify the cluster, and keep the primary's rows wherever no other copy decides."""
+    world = execution.world
+    for _ in range(len(world.nodes)):
+        execution.run_action((commands.request_verification, ()))
+        run_until_idle(execution)
+        for name in [name for name, item in world.record.instances.items() if item.has_disputed_rows]:
+            execution.run_action((commands.replace_instance, (name,)))
+        run_until_idle(execution)
+        if (verification := world.record.verification) and not (
+            verification.differences or verification.error
+        ):
+            break
 
 
 def _list_full_disks(world: World) -> list[str]:
@@ -157,6 +174,8 @@ def _has_lost_too_many_copies(world: World) -> bool:
     and until the first barrier of a new cluster passes.
     """
     record = world.record
+    if any(instance.rows.difference for instance in record.instances.values()):
+        return True  # Only a diverged copy may have received the last write.
     # A resumed primary ends the exposure, but its writes without acks have no other copy until a barrier.
     has_lost_exposed_write = any(
         ack_count == 0
@@ -219,7 +238,7 @@ def _check_ready_cluster(execution: Execution) -> None:
     if len(world.acknowledged_writes) == success_count:
         raise ViolationError("liveness", f"ready, but a write to {primary.name} does not succeed")
     if (
-        any(node.held != primary.held for node in replicas)
+        any((node.held, node.row_faults) != (primary.held, primary.row_faults) for node in replicas)
         or combine_writes(world.acknowledged_writes) & ~primary.held
     ):
         raise ViolationError("promise 1", "ready, but the copies differ or lack an acknowledged write")

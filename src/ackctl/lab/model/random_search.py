@@ -4,7 +4,18 @@ import random
 from collections.abc import Callable
 
 from ackctl.config.spec import MAX_REPLICA_COUNT
-from ackctl.lab.model import commands, controller, database, disk, faults, liveness, relay_log, restore, state
+from ackctl.lab.model import (
+    commands,
+    controller,
+    database,
+    disk,
+    faults,
+    liveness,
+    relay_log,
+    restore,
+    rows,
+    state,
+)
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
 from ackctl.protocol.disk import DiskPressure
@@ -21,6 +32,8 @@ FOREIGN_GTID_SEEDS = range(9 * 10**8, FIRST_FULL_SIZE_SEED)
 """In these schedules, half of the clients' writes have the GTID of another server."""
 LIFECYCLE_SEEDS = range(8 * 10**8, FOREIGN_GTID_SEEDS.start)
 """These schedules add summaries, processes without a shutdown guard, and `_choose_lifecycle_event`."""
+ROW_SEEDS = range(7 * 10**8, LIFECYCLE_SEEDS.start)
+"""These schedules add silent changes of rows and `ackctl verify`. Half of them have no other fault."""
 PURGING_SEED_INTERVAL = 5
 """In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
 RELAY_LOG_SEED_INTERVAL = 7
@@ -69,6 +82,7 @@ class RandomSchedule:
                 (1, 3, 100)
             )
         self._has_relay_log_faults = seed % RELAY_LOG_SEED_INTERVAL == 0
+        self._has_row_faults = seed in ROW_SEEDS
         self._has_foreign_gtids = seed in FOREIGN_GTID_SEEDS
         if seed in LIFECYCLE_SEEDS:
             self.world.summary_number = 0
@@ -91,7 +105,7 @@ class RandomSchedule:
         generator = self._random
         # Each schedule draws from a few kinds of event, so that it can repeat and combine them.
         choosers = [self._choose_command]
-        if generator.random() < 0.93:
+        if generator.random() < (0.5 if self._has_row_faults else 0.93):
             choosers += [self._choose_condition, self._choose_node_fault, self._choose_primary_failure]
             choosers += [self._choose_late_message, self._choose_cluster_fault, self._choose_recovery]
             choosers += [self._choose_split, self._choose_command]
@@ -103,6 +117,10 @@ class RandomSchedule:
         events = generator.choices(choosers, k=generator.choice((0, 0, 1, 1, 2, 3, 4, 6, 8)))
         if generator.random() < 0.75 or not events:
             events.insert(0, self._choose_command)
+        if self._has_row_faults:
+            events += generator.choices((self._choose_command, self._choose_row_event), (3, 1), k=4)
+            generator.shuffle(events)
+            events.insert(0, self._choose_row_fault)
         if self._favors_restores:
             events.insert(generator.randint(0, len(events)), self._choose_store_loss)
         if self._starts_with_deposed_primary and self.world.record.primary:
@@ -112,6 +130,8 @@ class RandomSchedule:
             self._archive_messages()
             if self.world.record.instances:
                 self.execution.run_action(choose_action())
+            if self._has_row_faults and generator.random() < 0.5:
+                self._run_rounds(40)
             if generator.random() < 0.4:
                 self._run_rounds(16, stops_at_protocol_step=True)
             else:
@@ -217,6 +237,14 @@ class RandomSchedule:
             (commands.order_failover, (False,)),
         )
         return self._random.choices(actions, (10, 3, 3, 1, 1, 1, 1))[0]
+
+    def _choose_row_fault(self) -> Action:
+        return rows.change_row, (self._choose_name(),)
+
+    def _choose_row_event(self) -> Action:
+        return (
+            self._choose_row_fault() if self._random.random() < 0.2 else (commands.request_verification, ())
+        )
 
     def _choose_lifecycle_event(self) -> Action:
         name, primary = self._choose_name(), self.world.record.primary

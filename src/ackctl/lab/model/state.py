@@ -24,6 +24,7 @@ from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.protocol.recovery.summary import RecordSummary
+from ackctl.protocol.verification import VerificationReport
 
 # The conditions of a node. Each lasts until it is healed.
 AGENT_DOWN: Final = "agent_down"
@@ -124,6 +125,9 @@ class Node(Struct):
     disk_pressure: DiskPressure = DiskPressure.NONE
     is_corrupt: bool = False
     """The rows differ from what the GTID sets imply."""
+    row_faults: int = 0
+    """A bit for each silent change of a row, which no GTID set or fingerprint shows."""
+    verification: VerificationReport | None = None
     is_unsynced: bool = False
     has_token: bool = False
     """No reboot or restore has changed the token of `continuity`."""
@@ -236,6 +240,8 @@ class World(Struct):
     """A process has ended without its agent, which then cannot exclude a rollback of its files."""
     is_recovered: bool = False
     has_chosen_history: bool = False
+    row_fault_count: int = 0
+    has_accepted_difference: bool = False
     has_accepted_data_loss: bool = False
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.planner import lag
+from ackctl.protocol.planner import lag, verification
 from ackctl.protocol.planner.decisions import Timer
 from ackctl.protocol.planner.priorities import iterate_decisions
 from ackctl.protocol.reasons import (
@@ -136,6 +136,7 @@ def plan_next_step(
         return deletion
     if outcome is None and record.completed_generation < record.generation:
         return CompleteResize(record.generation)
+    outcome = outcome or verification.explain_suspicions(view)
     outcome = outcome or lag.explain_lag(view) or lag.explain_prepared_branches(view) or Wait(Converged())
     return type(outcome)(_get_root_reason(view, outcome.reason), min(deadlines, default=None))
 

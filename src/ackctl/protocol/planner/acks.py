@@ -67,7 +67,7 @@ def plan_ackers(view: ClusterView) -> Decisions:
 
     # Without a quorum no barrier commits, so a replica cannot catch up first; nor can it delay any write.
     is_urgent = is_rejoining or not view.has_ack_quorum()
-    for replica in joining_replicas:
+    for replica in sorted(joining_replicas, key=lambda item: item.defect is not None):
         is_current = replica.is_caught_up and view.is_healthy(replica)
         if replica.member is None or view.get_evidence(replica) is None or not replica.is_durable:
             continue
@@ -91,9 +91,14 @@ def plan_ackers(view: ClusterView) -> Decisions:
         if view.has_acker_failed(replica) and view.count_available_ackers() >= record.ack_count:
             if is_urgent or not _is_held_without_source(view, replica):
                 yield _stop_failed_acker(view, replica)
-        elif not view.is_ack_eligible(replica) and has_eligible_quorum and not record.is_paused:
+        elif (
+            not view.is_ack_eligible(replica)
+            and has_eligible_quorum
+            and (replica.defect or not record.is_paused)
+        ):
             if _has_quorum_without(view, replica):
-                yield StopAcking(replica.name, "it is in the primary's zone")
+                cause = f"it is {replica.defect_kind}" if replica.defect else "it is in the primary's zone"
+                yield StopAcking(replica.name, cause)
             elif view.primary:
                 yield Wait(AwaitingConfirmation((view.primary.name,)))
         elif not is_urgent and view.has_lost_applier(replica) and _has_quorum_without(view, replica):

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from ackctl.protocol.basis import Lineage, get_lineage, get_partial_copy_donor
 from ackctl.protocol.configuration import INITIAL_VERSION, ChainMember, CloneChain, CloneOrder
-from ackctl.protocol.eligibility import may_donate
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions
+from ackctl.protocol.planner.donors import find_distrusted_names, get_requested_donor, list_donors
 from ackctl.protocol.reasons import (
     AwaitingConfirmation,
     Blocked,
@@ -232,6 +232,8 @@ def _wait_for_related_donor(
     name = get_partial_copy_donor(recipient)
     if name is None or list_recent_failures(recipient) or (donor := view.get_valid_copy(name)) is None:
         return None
+    if get_requested_donor(view) not in (None, donor) or name in find_distrusted_names(view):
+        return None
     # `_rank_donors` omits such a donor for longer than any wait.
     if donor is view.primary or view.get_health(donor).state is HealthState.APPLIER_FAILED:
         return None
@@ -337,11 +339,8 @@ def _rank_donors(
     view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord
 ) -> list[InstanceRecord]:
     """Return the free donors, starting with those that commits need least, then those that send least."""
-    replicas = [replica for replica in view.get_attachable_replicas() if may_donate(view, replica, view.now)]
-    # Every commit crosses the primary's link, so waiting for a busy replica is better unless no write runs.
-    uses_primary = not replicas or list_recent_failures(recipient) or not view.record.established_ack_count
-    donors = [*replicas, primary] if uses_primary and may_donate(view, primary, view.now) else replicas
     failures = list_recent_failures(recipient)
+    donors = list_donors(view, primary, failures, is_urgent=_is_needed_for_writes(view, recipient))
     min_failure_count = min((failures.count(donor.name) for donor in donors), default=0)
     idle_recipients = [replica for replica in view.replicas if _is_idle(view, replica)]
     recipient_zones = {replica.placement.zone for replica in idle_recipients}

@@ -3,8 +3,8 @@
 from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.planner.rotation import is_rotating
-from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
-from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.planner.sizing import get_desired_size
+from ackctl.protocol.record import VOLUNTARY_CAUSES, InstanceRecord
 from ackctl.protocol.steps import CompleteResize
 from ackctl.protocol.view import ClusterView
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ackctl.protocol.eligibility import may_promote
+from ackctl.protocol.eligibility import has_promotable_rows, may_promote
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.candidates import (
@@ -78,7 +78,10 @@ class _Election:
         if decision:
             return decision
         reason = FailoverUnsafe(
-            self.view.record.name, self._get_missing_instances(), self._get_discontinuous_instances()
+            self.view.record.name,
+            self._get_missing_instances(),
+            self._get_discontinuous_instances(),
+            tuple(replica.name for replica in self.view.replicas if not has_promotable_rows(replica)),
         )
         return Blocked(reason) if self._has_elapsed(TIMEOUTS.failover) else Wait(reason)
 
@@ -141,7 +144,7 @@ class _Election:
             candidates += [
                 replica
                 for replica in filter(self.view.has_deposed_history, self.view.replicas)
-                if self._can_apply(replica, required_set)
+                if has_promotable_rows(replica) and self._can_apply(replica, required_set)
             ]
         elif needs_primary and not self.failover.is_ordered:
             # The old primary may hold unacknowledged commits. As a replica it would then need a rebuild.

@@ -14,6 +14,7 @@ from ackctl.protocol.planner import (
     cloning,
     completion,
     decommission,
+    departures,
     failover,
     failure_detection,
     isolation,
@@ -27,6 +28,7 @@ from ackctl.protocol.planner import (
     switchover,
     tracking,
     unsynced,
+    verification,
     window,
 )
 from ackctl.protocol.planner.decisions import Decisions
@@ -47,6 +49,7 @@ from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.recovery.modes import find_awaited_hosts, find_unmanaged_reason
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import AbortSwitchover, DiscardInstance, Promote
+from ackctl.protocol.verification_reasons import ReplicaDiverged
 from ackctl.protocol.view import ClusterView
 
 
@@ -88,7 +91,10 @@ def _plan_switchover(context: Context) -> Decisions:
         if request.is_automatic and not (context.primary.replacement_cause or view.record.restart):
             yield AbortSwitchover("its replacement or restart has ended")
         yield from restart.refuse_newer_target(view, request)
-        yield from switchover.plan_switchover_preparation(view, request)
+        if wait := departures.explain_switchover_wait(view, context.primary):
+            yield wait
+        else:
+            yield from switchover.plan_switchover_preparation(view, request)
 
 
 def _explain_pause(view: ClusterView) -> Decisions:
@@ -98,6 +104,8 @@ def _explain_pause(view: ClusterView) -> Decisions:
 
 def _explain_problems(view: ClusterView) -> Decisions:
     for replica in view.replicas:
+        if difference := replica.rows.difference:
+            yield Wait(ReplicaDiverged(replica.name, difference.detail))
         if replica.is_defective:
             continue
         health = view.get_health(replica) if view.is_past_grace_period(replica) else HEALTHY
@@ -165,7 +173,11 @@ PRIORITIES = (
     ),
     Operation(
         "all new instances must exist before a clone starts, so that they share its stream",
-        lambda c: isolation.defer_rebuilds(c.view, c.observation, sizing.plan_additions(c.view, c.resources)),
+        lambda c: isolation.defer_rebuilds(
+            c.view,
+            c.observation,
+            verification.release_diverged_hosts(c.view, sizing.plan_additions(c.view, c.resources)),
+        ),
         is_pausable=True,
     ),
     Operation(
@@ -192,6 +204,14 @@ PRIORITIES = (
         "a declared K must be in effect before a switchover or a removal relies on it",
         lambda c: acks.plan_ack_count(c.view, c.primary),
         is_essential=True,
+    ),
+    Operation(
+        "only a later comparison counts for a switchover or a removal",
+        lambda c: departures.plan_departures(c.view, c.primary, c.observation.nondeterministic_tables),
+    ),
+    Operation(
+        "a switchover or a removal can wait for a comparison of rows",
+        lambda c: verification.plan_verification(c.view, c.primary),
     ),
     Operation("the primary can be removed only after its switchover", _plan_switchover),
     Operation("a pause explains why nothing is removed", lambda c: _explain_pause(c.view)),

@@ -9,6 +9,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.departures import explain_removal_wait, explain_switchover_wait
 from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.surplus import awaits_failed_replica, choose_surplus_replica
@@ -60,7 +61,7 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
     if primary.replacement_cause and not view.record.switchover:
         has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
         yield (
-            StartSwitchover()
+            explain_switchover_wait(view, primary) or StartSwitchover()
             if has_target and ready_count > replica_count and _is_host_request_met(view, primary)
             else Wait(RemovalHeld(primary.name))
         )
@@ -112,7 +113,8 @@ def _plan_detachment(view: ClusterView, replica: InstanceRecord) -> Decision:
     if withheld_names and replica.name not in withheld_names and view.is_ready(replica):
         return Wait(RemovalHeld(replica.name))
     return (
-        check_lag(view, remaining_ackers, required_count, spec.max_replica_lag)
+        explain_removal_wait(view, replica)
+        or check_lag(view, remaining_ackers, required_count, spec.max_replica_lag)
         or plan_reader_drain(view, replica)
         or BeginRemoval(replica.name)
     )
@@ -138,6 +140,7 @@ def _plan_with_proof(
     holders = [member for member in members if view.has_applied(member, barrier)]
     pending = [member for member in members if member not in holders]
     is_exempt = all(view.is_lagging(member) and view.has_received(member, barrier) for member in pending)
+    holders = [holder for holder in holders if not holder.rows.difference]
     if len(holders) <= record.ack_count or not is_exempt:
         return Wait(CatchingUp(tuple(member.name for member in pending)))
     if view.now - record.barrier_requested_at > record.spec.max_replica_lag:

@@ -14,10 +14,10 @@ from ackctl.protocol.lifecycle_reasons import (
 )
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
-from ackctl.protocol.planner.sizing import VOLUNTARY_CAUSES, get_desired_size
+from ackctl.protocol.planner.sizing import get_desired_size
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import Blocked, Wait
-from ackctl.protocol.record import InstanceRecord, Restart, RestartPhase, Switchover
+from ackctl.protocol.record import VOLUNTARY_CAUSES, InstanceRecord, Restart, RestartPhase, Switchover
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import AbortSwitchover
 from ackctl.protocol.steps.restart import (

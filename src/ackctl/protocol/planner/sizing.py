@@ -10,6 +10,7 @@ from ackctl.protocol.planner.cloning import (
     list_recent_failures,
 )
 from ackctl.protocol.planner.decisions import Decisions, Timer
+from ackctl.protocol.planner.donors import get_requested_donor
 from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
     Blocked,
@@ -24,6 +25,7 @@ from ackctl.protocol.reasons import (
 )
 from ackctl.protocol.record import (
     CRASH_LOOP_RESTART_COUNT,
+    VOLUNTARY_CAUSES,
     InstanceRecord,
     ReplacementCause,
     RequestedReplacement,
@@ -45,7 +47,6 @@ MAX_CLONE_ATTEMPTS = 5
 MAX_PROVISIONING_FAILURES = 3
 """After this many in sequence the cause is unlikely to be one host, so an operator must look."""
 
-VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
 TRANSIENT_CAUSES = frozenset({ReplacementCause.LOST, ReplacementCause.PROVISIONING_FAILED})
 
 
@@ -165,7 +166,7 @@ def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
 def _plan_addition(view: ClusterView, resources: Resources, host: str | None, obstacle: Reason) -> Decisions:
     record = view.record
     engine_version = view.primary_observation.engine_version if view.primary_observation else ""
-    if decision := plan_reuse(view, resources, host):
+    if not get_requested_donor(view) and (decision := plan_reuse(view, resources, host)):
         yield decision
     elif clone_precondition_error := find_clone_precondition_error(view):
         yield Blocked(clone_precondition_error)

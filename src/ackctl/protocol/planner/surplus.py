@@ -34,6 +34,8 @@ class RetentionRank(NamedTuple):
     """A replica that is older than the primary may be unable to follow it."""
     preserves_zone: bool
     """It is its zone's only member, lags by at most `replace_after`, and another zone has a surplus."""
+    is_needed_as_verified: bool
+    """Without it, fewer than K replicas would be verified, and the shrink would wait for a comparison."""
     is_held: bool
     """An operator's job runs on it."""
     has_readers: bool
@@ -54,6 +56,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
     replicas = [instance for instance in reversed(retained) if instance is not view.primary]
     zone_sizes = Counter(instance.placement.zone for instance in retained)
     has_spare_acker = sum(map(view.is_ack_eligible, replicas)) > view.record.spec.ack_count
+    has_spare_verified = sum(replica.rows.is_verified for replica in replicas) > view.record.spec.ack_count
     requested_hosts, switchover = get_requested_hosts(view), view.record.switchover
     # The removal of a successor on a requested host would start that replacement again.
     candidates = [replica for replica in replicas if replica.placement.host not in requested_hosts]
@@ -80,6 +83,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             is_switchover_target=switchover is not None and replica.name == switchover.target,
             has_current_version=not is_older(view, replica, view.primary),
             preserves_zone=preserves_zone,
+            is_needed_as_verified=replica.rows.is_verified and not has_spare_verified,
             is_held=replica.configuration.is_held,
             has_readers=not replica.get_preparation(PreparationKind.STOP),
             is_within_lag_limit=not view.is_lagging(replica),

@@ -1,7 +1,7 @@
 """Rule 11: move the primary role without losing a transaction."""
 
 from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
-from ackctl.protocol.eligibility import find_setting_differences
+from ackctl.protocol.eligibility import find_setting_differences, may_promote
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position, get_received_position
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
@@ -52,7 +52,8 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
     return [
         replica
         for replica in ready_replicas
-        if count_ackers(replica) >= view.record.ack_count
+        if may_promote(replica)
+        and count_ackers(replica) >= view.record.ack_count
         and not find_setting_differences(view, replica)
         and not find_older_followers(view, replica)
         and not _find_replicas_behind_log(view, replica)
@@ -166,6 +167,8 @@ def plan_gated_switchover(
     target = view.record.instances[target_name]
     if not target.is_caught_up or view.get_live_observation(target) is None:
         yield AbortSwitchover(f"the target {target_name} has failed")
+    if not may_promote(target) or target.rows.suspicions:
+        yield PostponeSwitchover(f"the rows of {target_name} may differ from the primary's")
     yield _plan_handover(view, primary, target)
     if view.now >= gated_at + TIMEOUTS.switchover:
         yield AbortSwitchover(f"it did not finish within {TIMEOUTS.switchover:g} s of closing the gate")

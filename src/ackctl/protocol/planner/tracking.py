@@ -6,6 +6,7 @@ from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.planner.history import plan_exposure, plan_history_checks
 from ackctl.protocol.planner.rejoin import plan_divergence, precedes_cut
+from ackctl.protocol.planner.verification_results import plan_verification_results
 from ackctl.protocol.record import UNREPORTED_INCARNATION, InstanceRecord
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.steps import (
@@ -37,6 +38,7 @@ def plan_tracking(view: ClusterView) -> Decisions:
         if observation := view.observations.get(name):
             yield from _plan_reports(view, instance, observation)
     yield from plan_exposure(view)
+    yield from plan_verification_results(view)
     for instance in view.instances:
         observation = view.get_current_observation(instance)
         if observation and not (observation.is_unknown and _may_be_needed(view, instance)):

@@ -15,6 +15,7 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.recovery.rows import summarize_rows
 
 
 def create_manifest_member(instance: InstanceRecord, checkpoint: GtidSet | None = None) -> ManifestMember:
@@ -27,6 +28,7 @@ def create_manifest_member(instance: InstanceRecord, checkpoint: GtidSet | None 
         is_removed=instance.is_removed,
         is_replacement_requested=instance.request is not None,
         failover_checkpoint=UNSET if checkpoint is None or instance.follows_primary else checkpoint,
+        rows=summarize_rows(instance.rows),
     )
 
 

@@ -47,6 +47,7 @@ from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory, get_import_hosts
 from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
 from ackctl.protocol.recovery.orphans import contradicts_record
+from ackctl.protocol.recovery.rows import restore_rows
 from ackctl.protocol.recovery.summary import RecordSummary
 from ackctl.protocol.safety.invariant import Durability, Member
 
@@ -260,7 +261,8 @@ class _Recovery:
             cluster_secret=secret,
             last_instance_number=self._choose_last_instance_number(),
             instances={
-                name: self._create_instance(name, member, secret) for name, member in self.members.items()
+                name: restore_rows(self._create_instance(name, member, secret), member.rows)
+                for name, member in self.members.items()
             },
             primary=self.primary,
             term=self.manifest.term,
@@ -340,6 +342,7 @@ class _Recovery:
             role=FENCED_ROLE,
             errant_set=errant_set,
             tail_order=None,
+            verification=UNSET,
             disposition=self.manifest.disposition and found.configuration.disposition,
             manifest=None,
         )

@@ -64,9 +64,14 @@ class StartClone(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[self.instance].clone_order is None:
+            # No client has seen a write succeed before the first barrier passes.
+            rows = replace(record.instances[self.instance].rows, is_cloned=record.established_ack_count > 0)
+            for check in record.instances[self.order.donor.instance].rows.suspicions:
+                rows = rows.add_check(check)
             record = record_updates.update_instance(
                 record,
                 self.instance,
+                rows=rows,
                 clone_started_at=now,
                 may_have_unknown_clone=False,
                 cloned_from=self.order.donor.instance,
@@ -183,7 +188,7 @@ class ScheduleReplacement(Step, frozen=True):
             host = record.instances[self.instance].placement.host
             for name, instance in record.instances.items():
                 if instance.replacement_host == host:
-                    request = RequestedReplacement(host, has_host_failed=True)
+                    request = RequestedReplacement(host, has_host_failed=True, donor=instance.requested_donor)
                     record = record_updates.update_instance(record, name, request=request)
         return record_updates.update_instance(record, self.instance, detected_cause=self.cause)
 
@@ -218,7 +223,8 @@ class CancelReplacement(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.update_instance(record, self.instance, detected_cause=None, defect=None)
+        record = record_updates.clear_defect(record, self.instance)
+        return record_updates.update_instance(record, self.instance, detected_cause=None)
 
     def describe(self) -> str:
         return f"keep {self.instance}: the cause of its replacement has ended"

@@ -1,5 +1,6 @@
 """Steps of failovers and switchovers."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
@@ -7,6 +8,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, Predecessor, PrimaryRole,
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import CutTail, HoldTail, KeepTail
 from ackctl.protocol.record import ClusterRecord, Failover, Switchover
+from ackctl.protocol.rows import CheckCause, RowCheck
 from ackctl.protocol.safety.invariant import Durability, Member
 from ackctl.protocol.steps.base import Step
 
@@ -26,7 +28,7 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
         allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
         passed_barrier=record.durability.passed_barrier,
     )
-    record = record_updates.configure_instance(record, name, role=role, tail_order=None)
+    record = record_updates.configure_instance(record, name, role=role, tail_order=None, verification=UNSET)
     return replace(record, ack_count=ack_count, barrier_requested_at=now, failover=None, switchover=None)
 
 
@@ -51,6 +53,24 @@ def _order_tail_cut(record: ClusterRecord, checkpoint: GtidSet) -> ClusterRecord
         return record
     order = CutTail.from_checkpoint(primary.incarnation, checkpoint)
     return record_updates.configure_instance(record, primary.instance, tail_order=order)
+
+
+def _rebase_row_checks(record: ClusterRecord, primary_name: str) -> ClusterRecord:
+    """Rule 20: what was open between the new primary and the old one is now open on every replica."""
+    rows = record.instances[primary_name].rows
+    checks = [replace(check, since=record.version, blocks_promotion=False) for check in rows.checks]
+    if rows.difference:
+        checks.append(RowCheck(CheckCause.DIFFERENCE, record.version, rows.difference.tables))
+    record = record_updates.update_instance(
+        record, primary_name, rows=replace(rows, checks=(), difference=None)
+    )
+    for check in checks:
+        record = record_updates.add_row_check(record, check)
+    for name, instance in record.instances.items():
+        if instance.rows.comparison or instance.rows.matches:
+            rows = replace(instance.rows, comparison=None, matches=())
+            record = record_updates.update_instance(record, name, rows=rows)
+    return replace(record, verification_error=None)
 
 
 class StartFailover(Step, frozen=True):
@@ -148,7 +168,7 @@ class Promote(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         before = record
         if record.instances[name := self.member.instance].defect:
-            record = record_updates.update_instance(record, name, defect=None)
+            record = record_updates.update_instance(record, name, defect=None, is_difference_accepted=False)
             record = record_updates.configure_instance(record, name, errant_set=EMPTY_GTID_SET)
         if predecessor := _find_unfenced_predecessor(record, self.may_primary_serve):
             record = record_updates.update_instance(record, predecessor.instance, pending_fence=predecessor)
@@ -195,6 +215,7 @@ class Promote(Step, frozen=True):
         record = replace(
             record, primary=self.member, term=record.version, promoted_at=now, durability=durability
         )
+        record = _rebase_row_checks(record, self.member.instance)
         record = _assign_primary_role(record, self.member.instance, now)
         return (
             record_updates.configure_primary(record, now, predecessor=predecessor) if predecessor else record

@@ -66,6 +66,10 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "abandoned_cluster_ids": REBUILD,
         "orphans": COMMAND | ORPHAN | REBUILD,
         "is_imported": REBUILD,
+        "verification": STEP | COMMAND,  # Policy
+        "verification_error": STEP,  # Policy
+        "full_verification_at": STEP,  # Policy
+        "is_verification_waived": STEP | COMMAND,  # Rule 20
     },
     Durability: {
         "ack_set": STEP,  # Rules 4 and 5
@@ -111,7 +115,9 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "request": STEP | COMMAND,  # Intent
         "detected_cause": STEP,  # Policy
         "defect": STEP,  # Rule 9
-        "is_leaving": STEP,  # Policy
+        "rows": STEP,  # Rule 20
+        "is_difference_accepted": STEP | COMMAND,  # Rule 20
+        "is_leaving": STEP,  # Rule 20
         "stopped_at": STEP,  # Policy
         "retained_set": STEP,  # Policy
         "reuse": STEP,  # Policy

@@ -208,7 +208,7 @@ def _check_removal_proof(view: ClusterEvidence, instance: InstanceRecord) -> Non
     require(not ended_count, f"rule 10: {ended_count} members of ack_set have ended")
     pending_names = [acker.name for acker in ackers if not view.has_received(acker, barrier)]
     require(not pending_names, f"rule 10: {pending_names} have not received barrier={barrier}")
-    holder_count = sum(view.has_applied(acker, barrier) for acker in ackers)
+    holder_count = sum(view.has_applied(acker, barrier) and not acker.rows.difference for acker in ackers)
     require(
         holder_count >= ack_count,
         f"rule 10: holder_count={holder_count} is below ack_count={ack_count} at the removal of {name}",

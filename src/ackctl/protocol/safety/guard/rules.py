@@ -18,6 +18,7 @@ from ackctl.protocol.safety.guard.errors import UnsafeTransitionError, require
 from ackctl.protocol.safety.guard.fields import STEP, check_changed_fields
 from ackctl.protocol.safety.guard.instances import check_instances
 from ackctl.protocol.safety.guard.lifecycle import check_ended_record, check_shutdown_orders
+from ackctl.protocol.safety.guard.rows import check_rows
 from ackctl.protocol.safety.invariant import Durability
 
 
@@ -45,6 +46,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
         _check_acks(view, after)
     _check_term(before, after)
     check_instances(view, after)
+    check_rows(view, after)
 
 
 def check_versions(before: ClusterRecord, after: ClusterRecord) -> None:
@@ -110,7 +112,11 @@ def _check_intent(before: ClusterRecord, after: ClusterRecord) -> None:
             host = instance.replacement_host
             is_removal_done = instance.is_removed and instance.request == RequestedRemoval()
             require(
-                (host and request == RequestedReplacement(host, has_host_failed=True))
+                (
+                    host
+                    and request
+                    == RequestedReplacement(host, has_host_failed=True, donor=instance.requested_donor)
+                )
                 or (is_removal_done and request is None),
                 f"only a command gives {name} request={request}",
             )

@@ -1,0 +1,137 @@
+"""Rule 20: the comparisons for which a planned removal or switchover waits. A repair waits for none."""
+
+from ackctl.protocol.planner.decisions import Decisions
+from ackctl.protocol.planner.surplus import choose_surplus_replica
+from ackctl.protocol.reasons import Blocked, Wait
+from ackctl.protocol.record import VOLUNTARY_CAUSES, InstanceRecord
+from ackctl.protocol.rows import CheckCause, RowCheck
+from ackctl.protocol.steps.verification import BeginDeparture, EndDeparture
+from ackctl.protocol.verification_reasons import AwaitingVerification, VerificationFailed
+from ackctl.protocol.view import ClusterView
+
+
+def list_comparable_replicas(view: ClusterView) -> list[InstanceRecord]:
+    """Return the replicas whose comparison is awaited. A failed one is, until it is being replaced."""
+    return [
+        replica
+        for replica in view.get_attachable_replicas()
+        if not (replica.replacement_cause and view.is_past_grace_period(replica))
+    ]
+
+
+def list_departing_replicas(view: ClusterView) -> list[InstanceRecord]:
+    """Return the working replicas that an operator's change removes."""
+    surplus = choose_surplus_replica(view)
+    return [
+        replica
+        for replica in list_comparable_replicas(view)
+        if replica.replacement_cause in VOLUNTARY_CAUSES or replica is surplus
+    ]
+
+
+def _is_primary_replaced(view: ClusterView) -> bool:
+    return view.primary is not None and view.primary.replacement_cause in VOLUNTARY_CAUSES
+
+
+def plan_departures(view: ClusterView, primary: InstanceRecord, tables: frozenset[str]) -> Decisions:
+    """`tables` are the primary's `nondeterministic_tables`."""
+    record, departing = view.record, list_departing_replicas(view)
+    has_successors = sum(map(view.is_ready, view.replicas)) > record.spec.replicas
+    if record.switchover or _is_primary_replaced(view):
+        departing.append(primary)
+    for instance in view.instances:
+        if instance.rows.departure_version is None and instance in departing:
+            is_due = bool(tables) and (instance is primary or has_successors)
+            if is_due or (instance is primary and _is_primary_replaced(view)):
+                yield BeginDeparture(instance.name, frozenset() if record.is_verification_waived else tables)
+        elif instance.rows.departure_version is not None and instance not in departing:
+            yield EndDeparture(instance.name)
+
+
+def is_change_pending(view: ClusterView) -> bool:
+    record = view.record
+    is_departing = record.switchover or _is_primary_replaced(view) or list_departing_replicas(view)
+    return bool(is_departing) or record.completed_generation < record.generation
+
+
+def _lacks_verified_replicas(view: ClusterView, leaving: list[InstanceRecord]) -> bool:
+    verified_count = sum(
+        replica.rows.is_verified and not (replica.defect or view.is_past_grace_period(replica))
+        for replica in view.get_attachable_replicas()
+        if replica not in leaving
+    )
+    return verified_count < view.record.spec.ack_count
+
+
+def _get_switchover_checks(view: ClusterView) -> dict[str, RowCheck]:
+    """The primary is the only copy that clients have written, so each replica that stays must equal it.
+
+    If none stays yet, one that leaves is compared during the clones, and then serves as their reference.
+    """
+    if view.primary is None or not _is_primary_replaced(view):
+        return {}
+    check = RowCheck(CheckCause.SWITCHOVER, view.primary.rows.departure_version or view.record.version)
+    replicas = [replica for replica in list_comparable_replicas(view) if not replica.defect]
+    replicas = [replica for replica in replicas if not replica.replacement_cause] or replicas[:1]
+    return {replica.name: check for replica in replicas if not replica.rows.find_match(check)}
+
+
+def get_departure_checks(view: ClusterView) -> dict[str, RowCheck]:
+    """Return the check that each replica needs for the pending removals and switchover."""
+    if view.record.is_verification_waived:
+        return {}
+    departing = list_departing_replicas(view)
+    staying = [item for item in list_comparable_replicas(view) if item not in departing and not item.defect]
+    is_short = any(replica.is_caught_up for replica in departing) and _lacks_verified_replicas(
+        view, departing
+    )
+    check = RowCheck(CheckCause.REMOVAL, view.record.term)
+    return {
+        replica.name: check
+        for replica in staying
+        if not replica.rows.is_verified and (is_short or (departing and _runs_removal_check(replica)))
+    } | _get_switchover_checks(view)
+
+
+def _runs_removal_check(replica: InstanceRecord) -> bool:
+    return replica.rows.comparison is not None and replica.rows.comparison.check.cause is CheckCause.REMOVAL
+
+
+def _list_doubtful_replicas(view: ClusterView) -> list[str]:
+    """Return the replicas under suspicion, and those that may have the right rows instead of the primary."""
+    suspects = [replica.name for replica in list_comparable_replicas(view) if replica.rows.suspicions]
+    return suspects + [replica.name for replica in view.replicas if replica.has_disputed_rows]
+
+
+def _explain_wait(view: ClusterView, operation: str, name: str, replicas: list[str]) -> Wait | Blocked | None:
+    if not replicas:
+        return None
+    if error := view.record.verification_error:
+        return Blocked(VerificationFailed(view.record.name, error))
+    return Wait(AwaitingVerification(operation, name, tuple(sorted(set(replicas)))))
+
+
+def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | Blocked | None:
+    """Return None if rule 20 permits the detachment of `replica`."""
+    if replica.has_disputed_rows:
+        return _explain_wait(view, "removal", replica.name, _list_doubtful_replicas(view))
+    if replica.needs_repair or not replica.is_caught_up or view.is_past_grace_period(replica):
+        return None
+    names = _list_doubtful_replicas(view)
+    others = [other for other in view.get_attachable_replicas() if other is not replica]
+    if not view.record.is_verification_waived:
+        if _lacks_verified_replicas(view, [replica]):
+            names += [item.name for item in others if not item.rows.is_verified or item.unhealthy_since]
+        names += [item.name for item in others if _runs_removal_check(item)]
+    return _explain_wait(view, "removal", replica.name, names)
+
+
+def explain_switchover_wait(view: ClusterView, primary: InstanceRecord) -> Wait | Blocked | None:
+    """Return None if rule 20 permits a planned switchover. One that an operator orders removes no copy."""
+    switchover, names = view.record.switchover, _list_doubtful_replicas(view)
+    if switchover is None or switchover.is_automatic:
+        if primary.needs_repair:
+            return None
+        checks = get_departure_checks(view)
+        names += [name for name, check in checks.items() if check.cause is CheckCause.SWITCHOVER]
+    return _explain_wait(view, "switchover", primary.name, names)

@@ -1,0 +1,207 @@
+"""Rule 20: order the comparisons of rows that are due, and choose their references."""
+
+import functools
+
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.defects import DefectKind
+from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
+from ackctl.protocol.planner.departures import (
+    get_departure_checks,
+    is_change_pending,
+    list_comparable_replicas,
+)
+from ackctl.protocol.reasons import Blocked, NoCapacity, Wait
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.rows import (
+    CheckCause,
+    Comparison,
+    RowCheck,
+    describe_tables,
+    includes_tables,
+    merge_tables,
+)
+from ackctl.protocol.steps import RecordDefect
+from ackctl.protocol.steps.verification import (
+    CancelComparison,
+    CompareRows,
+    EndVerificationWaiver,
+    FinishVerification,
+    ResumeComparison,
+    SkipVerification,
+    StartVerification,
+    SuspendComparison,
+)
+from ackctl.protocol.verification_reasons import CopiesDiffer, VerificationFailed, VerifyingSuspectTables
+from ackctl.protocol.view import ClusterView, get_peer
+
+_CAUSE_ORDER = list(CheckCause)
+
+
+def plan_verification(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    record = view.record
+    yield from _plan_request(view)
+    has_checks = any(instance.rows.checks for instance in record.instances.values())
+    if record.is_verification_waived and (has_checks or record.verification_error):
+        yield SkipVerification()
+    if record.is_verification_waived and not is_change_pending(view):
+        yield EndVerificationWaiver()
+    departure_checks, comparable = get_departure_checks(view), list_comparable_replicas(view)
+    for name, instance in record.instances.items():
+        checks = [*instance.rows.checks, *filter(None, [departure_checks.get(name)])]
+        checks.sort(key=lambda check: _CAUSE_ORDER.index(check.cause))
+        is_due = instance in comparable and not (record.verification_error or record.decommission)
+        if decision := _plan_comparison(view, primary, instance, checks if is_due else []):
+            yield decision
+    yield from _explain_disputes(view, comparable)
+
+
+def _plan_request(view: ClusterView) -> Decisions:
+    record, verification = view.record, view.record.verification
+    if verification is None or verification.finished_at is not None:
+        if record.spec.verify_interval and record.completed_generation == record.generation:
+            last_time = record.full_verification_at
+            due_at = view.now if last_time is None else last_time + record.spec.verify_interval
+            is_held = record.is_paused or record.is_verification_waived
+            if view.now < due_at:
+                yield Timer(due_at)
+            elif not is_held:
+                yield StartVerification(is_periodic=True)
+        return
+    if record.is_verification_waived:
+        yield FinishVerification(verification.differences, "an operator has skipped it")
+    if not verification.is_started:
+        yield StartVerification(verification.tables)
+    pending = [
+        replica
+        for replica in view.replicas
+        if any(check.cause is CheckCause.REQUEST for check in replica.rows.checks)
+    ]
+    if record.verification_error or not any(item in pending for item in list_comparable_replicas(view)):
+        differences = {
+            item.name: item.rows.difference.detail for item in view.replicas if item.rows.difference
+        }
+        failed_names = [item.name for item in pending if not (item.is_leaving or item.name in differences)]
+        error = f"{', '.join(failed_names)} failed before the comparison" if failed_names else None
+        yield FinishVerification(differences | verification.differences, record.verification_error or error)
+
+
+def _can_compare(view: ClusterView, replica: InstanceRecord) -> bool:
+    role, observation = replica.configuration.role, view.get_live_observation(replica)
+    return (
+        replica.is_caught_up
+        and isinstance(role, ReplicaRole)
+        and role.source is not None
+        and observation is not None
+        and not view.is_past_grace_period(replica)
+    )
+
+
+def _is_valid_reference(reference: InstanceRecord | None, check: RowCheck) -> bool:
+    if reference is None or reference.defect or reference.rows.suspicions:
+        return False
+    if check.cause is CheckCause.REMOVAL:
+        return reference.rows.is_verified
+    return reference.rows.find_match(check) is not None
+
+
+def _list_references(view: ClusterView, replica: InstanceRecord, check: RowCheck) -> list[InstanceRecord]:
+    """Return the replicas that can stand in for the primary, the best first.
+
+    A replica that leaves shows exactly what its removal would lose. A clone shares the faults of its donor.
+    """
+    references = [
+        other
+        for other in view.get_attachable_replicas()
+        if other is not replica
+        and _can_compare(view, other)
+        and _is_valid_reference(other, check)
+        and not (check.cause is CheckCause.REMOVAL and other.name == replica.cloned_from)
+    ]
+    return sorted(references, key=lambda other: (view.is_lagging(other), other.replacement_cause is None))
+
+
+def _is_useful(view: ClusterView, comparison: Comparison, checks: list[RowCheck]) -> bool:
+    references = filter(None, map(view.record.instances.get, comparison.references))
+    return not any(reference.rows.difference for reference in references) and any(
+        check.cause is comparison.check.cause and includes_tables(check.tables, comparison.check.tables)
+        for check in checks
+    )
+
+
+def _plan_comparison(
+    view: ClusterView, primary: InstanceRecord, instance: InstanceRecord, checks: list[RowCheck]
+) -> Decision | None:
+    """The primary is the reference of one comparison at a time. That replica then serves the others."""
+    comparison, order = instance.rows.comparison, instance.configuration.verification
+    if not _is_useful(view, comparison, checks) if comparison else order:
+        return CancelComparison(instance.name)
+    if not checks or not _can_compare(view, instance):
+        is_failed = order and view.is_past_grace_period(instance)
+        return SuspendComparison(instance.name) if is_failed else None
+    check = comparison.check if comparison else checks[0]
+    if order and _is_order_current(view, primary, order.reference.instance):
+        return None
+    is_primary_busy = any(
+        (other_order := other.configuration.verification) and other_order.reference.instance == primary.name
+        for other in view.replicas
+    )
+    if references := _list_references(view, instance, check):
+        reference, match = references[0], references[0].rows.find_match(check)
+    elif is_primary_busy:
+        return SuspendComparison(instance.name) if order else None
+    else:
+        reference, match = primary, None
+    step_type = ResumeComparison if comparison else CompareRows
+    return step_type(
+        instance.name, get_peer(reference), get_peer(primary), check, match.version if match else None
+    )
+
+
+def _is_order_current(view: ClusterView, primary: InstanceRecord, reference_name: str) -> bool:
+    return reference_name == primary.name or any(
+        replica.name == reference_name and not (replica.defect or view.is_past_grace_period(replica))
+        for replica in view.get_attachable_replicas()
+    )
+
+
+def _is_dispute_examined(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Return whether a pending comparison can still show that the rows of `replica` are wrong, or right."""
+    return not view.record.verification_error and any(
+        other.rows.checks if other is replica else replica.name in (item.source for item in other.rows.checks)
+        for other in list_comparable_replicas(view)
+    )
+
+
+def _explain_disputes(view: ClusterView, comparable: list[InstanceRecord]) -> Decisions:
+    record = view.record
+    for name, instance in record.instances.items():
+        if (
+            instance.rows.difference
+            and instance.has_disputed_rows
+            and not _is_dispute_examined(view, instance)
+        ):
+            yield Blocked(CopiesDiffer(record.name, name, instance.rows.difference.detail))
+    if record.verification_error and any(replica.rows.suspicions for replica in comparable):
+        yield Blocked(VerificationFailed(record.name, record.verification_error))
+
+
+def release_diverged_hosts(view: ClusterView, decisions: Decisions) -> Decisions:
+    """Filter the `decisions` about additions. Without a free host, a diverged replica gives up its slot."""
+    for decision in decisions:
+        if isinstance(decision, Blocked) and isinstance(decision.reason, NoCapacity):
+            for replica in view.get_attachable_replicas():
+                is_spare = view.count_available_ackers() - view.is_acker(replica) >= view.record.ack_count
+                if replica.rows.difference and is_spare and not _is_dispute_examined(view, replica):
+                    yield RecordDefect(replica.name, DefectKind.DIVERGED, "its successor needs its host")
+        yield decision
+
+
+def explain_suspicions(view: ClusterView) -> Wait | None:
+    """Like lag, a suspect table keeps a cluster from being ready, but not its resize from completing."""
+    checks = {
+        replica.name: check for replica in list_comparable_replicas(view) for check in replica.rows.suspicions
+    }
+    if not checks:
+        return None
+    tables = functools.reduce(merge_tables, (check.tables for check in checks.values()))
+    return Wait(VerifyingSuspectTables(describe_tables(tables), tuple(checks)))

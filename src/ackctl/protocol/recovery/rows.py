@@ -1,0 +1,37 @@
+"""Rule 20 across a loss of the store. A manifest names no tables, so a recovery compares all of them."""
+
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
+
+from ackctl.protocol.configuration import INITIAL_VERSION, ManifestRows
+from ackctl.protocol.defects import Defect, DefectKind
+from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.rows import ALL_TABLES, CheckCause, RowCheck, RowDifference, RowState
+
+
+def summarize_rows(rows: RowState) -> ManifestRows | UnsetType:
+    summary = ManifestRows(
+        is_unverified=not rows.is_verified,
+        is_diverged=rows.difference is not None,
+        is_suspect=bool(rows.suspicions),
+        blocks_promotion=rows.blocks_promotion,
+        suspect_sequence=rows.suspect_sequence,
+    )
+    return UNSET if summary == ManifestRows() else summary
+
+
+def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) -> InstanceRecord:
+    # The lost store can have ordered a clone after the manifest.
+    rows = RowState(is_cloned=not instance.has_data)
+    if summary is UNSET:
+        return replace(instance, rows=rows)
+    is_cloned = rows.is_cloned or summary.is_unverified
+    rows = RowState(is_cloned=is_cloned, suspect_sequence=summary.suspect_sequence)
+    if summary.is_suspect or summary.is_diverged:
+        check = RowCheck(CheckCause.SUSPECT, INITIAL_VERSION, blocks_promotion=summary.blocks_promotion)
+        rows = rows.add_check(check)
+    if not summary.is_diverged:
+        return replace(instance, rows=rows)
+    difference = RowDifference(tables=ALL_TABLES, detail="its rows differed before the recovery")
+    defect = instance.defect or Defect(DefectKind.DIVERGED, may_still_ack=True)
+    return replace(instance, rows=replace(rows, difference=difference), defect=defect)
