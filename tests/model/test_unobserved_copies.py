@@ -7,20 +7,20 @@ from ackctl.lab.model import agent, commands, controller, faults, liveness
 from ackctl.lab.model.state import AGENT_DOWN
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.reasons import FailoverUnsafe
-from tests.support.known_issues import mark_known_issue
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
-UNDETECTABLE = mark_known_issue("a rollback between two polls of a running agent looks like a crash")
 
-
-@pytest.mark.parametrize("is_agent_down", [True, pytest.param(False, marks=UNDETECTABLE)])
-def test_acker_that_is_rolled_back_past_the_last_poll_does_not_count(is_agent_down):
+@pytest.mark.parametrize(
+    ("roll_back", "is_agent_down"),
+    [(faults.roll_back_log, True), (faults.roll_back_files, True), (faults.roll_back_files, False)],
+)
+def test_acker_that_is_rolled_back_past_the_last_poll_does_not_count(roll_back, is_agent_down):
     world = liveness.create_ready_world(1, 1, 1)
     if is_agent_down:
         faults.add_condition(world, "db-2", AGENT_DOWN)
     for _ in range(2):
         send_write(world, "db-2")
-    assert faults.roll_back_log(world, "db-2")
+    assert roll_back(world, "db-2")
     faults.destroy_host(world, "db-1")
     faults.heal_node(world, "db-2")
     run_until_idle(world)

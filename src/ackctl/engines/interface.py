@@ -18,6 +18,7 @@ from ackctl.engines.row_hasher import RowHasher
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
+from ackctl.protocol.log.continuity import RelayLogEnd
 from ackctl.protocol.log.tail import CutTail, LoggedTail
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.files import sync_directory
@@ -256,6 +257,10 @@ class Engine(ABC):
     async def examine_exit(self, add_notice: Callable[[str, str], None]) -> None:
         """Report the last events of the guard of a process that has exited. Call before the next start."""
         return
+
+    async def measure_relay_log_end(self) -> RelayLogEnd | None:
+        """Call between `examine_exit` and `start`. None if the exited process had no guard that reported."""
+        return RelayLogEnd(written_size=0, stored_size=0)
 
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""

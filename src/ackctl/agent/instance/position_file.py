@@ -16,7 +16,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
-from ackctl.protocol.log.continuity import LogContinuity, expire_continuity, interrupt_continuity
+from ackctl.protocol.log.continuity import (
+    LogContinuity,
+    RelayLogEnd,
+    expire_continuity,
+    interrupt_continuity,
+    verify_relay_log_end,
+)
 
 RUNTIME_DIRECTORY_VARIABLE = "RUNTIME_DIRECTORY"
 FILE_NAME = "position.json"
@@ -55,6 +61,10 @@ class PositionFile:
     def expire_continuity(self) -> None:
         if continuity := self.current.continuity:
             self.current = replace(self.current, continuity=expire_continuity(continuity, read_uptime()))
+
+    def verify_relay_log_end(self, end: RelayLogEnd | None) -> None:
+        if continuity := self.current.continuity:
+            self.current = replace(self.current, continuity=verify_relay_log_end(continuity, end))
 
     def save(self, **changes: Any) -> None:
         """If the write fails, the next agent finds no position, and so claims no continuity."""

@@ -175,6 +175,7 @@ class Supervisor:
         self._deferral_deadline = None
         await instance.prepare_engine()
         await fetch_donor_keys(instance)
+        instance.position_file.verify_relay_log_end(await instance.engine.measure_relay_log_end())
         try:
             await instance.engine.start()
         except OPERATION_ERRORS as error:

@@ -76,6 +76,7 @@ from ackctl.engines.mysql.verification.hasher import MysqlRowHasher
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
+from ackctl.protocol.log.continuity import RelayLogEnd
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.node.engine_status import EngineStatus
 
@@ -197,6 +198,9 @@ class MysqlEngine(Engine):
 
     async def examine_exit(self, add_notice: Callable[[str, str], None]) -> None:
         await self._process.guard_monitor.read_final_report(add_notice)
+
+    async def measure_relay_log_end(self) -> RelayLogEnd | None:
+        return await self._process.guard_monitor.measure_relay_log_end()
 
     async def connect(self) -> None:
         await self.disconnect()

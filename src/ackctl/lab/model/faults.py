@@ -13,7 +13,7 @@ from ackctl.lab.model.state import (
     convert_to_gtid_set,
 )
 from ackctl.protocol.configuration import PrimaryRole, ReplicaRole
-from ackctl.protocol.log.continuity import interrupt_continuity
+from ackctl.protocol.log.continuity import RelayLogEnd, interrupt_continuity, verify_relay_log_end
 from ackctl.protocol.observation import Exposure
 
 
@@ -121,7 +121,7 @@ def restore_old_disk(world: World, name: str, lost_count: int) -> bool:
 
 
 def roll_back_log(world: World, name: str) -> bool:
-    """A replica loses its last transactions to a snapshot that is rolled back in place."""
+    """A replica loses its last transactions to a snapshot of its machine, with its guard's memory."""
     node = world.nodes[name]
     has_token, held = node.has_token, node.held
     if isinstance(node.role, PrimaryRole) or not restore_old_disk(world, name, 2):
@@ -129,6 +129,17 @@ def roll_back_log(world: World, name: str) -> bool:
     node.has_token = has_token
     if node.continuity and node.continuity.logged_set <= convert_to_gtid_set(world.origins, node.held):
         node.undetected_loss |= held & ~node.held
+    return True
+
+
+def roll_back_files(world: World, name: str) -> bool:
+    """A replica loses its last transactions to a snapshot of its files that is rolled back in place."""
+    node = world.nodes[name]
+    written_size, undetected_loss = node.held.bit_count(), node.undetected_loss
+    if not roll_back_log(world, name):
+        return False
+    end, node.undetected_loss = RelayLogEnd(written_size, node.held.bit_count()), undetected_loss
+    node.continuity = node.continuity and verify_relay_log_end(node.continuity, end)
     return True
 
 
@@ -288,6 +299,7 @@ NODE_FAULTS = (
     kill_process,
     cut_power,
     roll_back_log,
+    roll_back_files,
     wipe_disk,
     wipe_host,
     destroy_host,

@@ -2,9 +2,9 @@
 
 An ack follows the write to the operating system, so it survives the process. It does not survive a reboot, a
 restore or a discarded relay log. The agent's *token*, a file whose identity no reboot or copy preserves,
-reveals the first two. A snapshot that is rolled back in place keeps the token, and only the last observed
-position reveals it, unless the snapshot is newer than that observation. A log is therefore continued only
-if its agent has seen the process exit, and has had its files until the next start.
+reveals the first two. A snapshot that is rolled back in place keeps the token. The last observed position
+reveals it, and so does the size that the process's guard saw it write. A log is therefore continued only if
+its agent has seen the process exit, and has had its files until the next start.
 """
 
 from msgspec import Struct
@@ -40,6 +40,15 @@ class LogContinuity(Struct, frozen=True):
     @property
     def has_loss(self) -> bool:
         return self.has_unknown_loss or bool(self.discarded_set)
+
+
+class RelayLogEnd(Struct, frozen=True):
+    """The sizes of the last relay log file of a process that has exited."""
+
+    written_size: int
+    """The offset of its descriptor, which the kernel's memory holds."""
+    stored_size: int
+    """What the file has just before the next start."""
 
 
 def find_predecessors(
@@ -97,6 +106,11 @@ def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
     """Call when the agent finds that the process has ended."""
     is_outdated = now - continuity.observed_at > TIMEOUTS.max_unobserved_duration
     return interrupt_continuity(continuity) if is_outdated else continuity
+
+
+def verify_relay_log_end(continuity: LogContinuity, end: RelayLogEnd | None) -> LogContinuity:
+    """Call just before each start. Without `end`, nothing bounds the acks after the last observation."""
+    return continuity if end and end.stored_size >= end.written_size else interrupt_continuity(continuity)
 
 
 def needs_restart(continuity: LogContinuity, role: Role) -> bool:

@@ -14,7 +14,9 @@ import psutil
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.server.guard_command import list_passwords
+from ackctl.engines.mysql.syscall_guard.relay_log import measure_stored_size
 from ackctl.engines.mysql.syscall_guard.settings import FINAL_REPORT_NAME, SOCKET_NAME
+from ackctl.protocol.log.continuity import RelayLogEnd
 
 PROBE_INTERVAL = 0.5
 MAX_SILENT_INTERVAL_COUNT = 10
@@ -28,6 +30,8 @@ class GuardReport(msgspec.Struct, frozen=True):
     events: list[tuple[int, str, str]]
     """The number, the kind and the message."""
     is_rotation_delayed: bool = False
+    relay_log_end: tuple[str, int] | None = None
+    """In the final report: the path of a relay log file, and the size that the server has written."""
 
 
 def _is_server_stopped(process: psutil.Process | None) -> bool:
@@ -44,6 +48,8 @@ class GuardMonitor:
         self._last_event = (0, 0)
         """The server's PID, and the number of its last event that has been delivered."""
         self._wakeup = asyncio.Event()
+        self.final_report: GuardReport | None = None
+        """That of the last process, until the next start."""
         self.is_rotation_delayed = False
         """The server then holds the lock of the log's index, which a connecting replica needs."""
 
@@ -78,19 +84,28 @@ class GuardMonitor:
             async with asyncio.timeout(EXIT_TIMEOUT):
                 await self._probe_guard()
 
-    async def read_final_report(self, add_notice: Callable[[str, str], None]) -> GuardReport | None:
-        """Call after the server's exit. Each report is returned once."""
+    async def read_final_report(self, add_notice: Callable[[str, str], None]) -> None:
+        """Call after the server's exit."""
         await self.wait_for_exit()
         path = self._context.runtime_directory / FINAL_REPORT_NAME
         try:
             report = msgspec.json.decode(await asyncio.to_thread(_consume_file, path), type=GuardReport)
         except OSError:
-            return None
+            return
         except msgspec.DecodeError:
             add_notice("guard_lost", "the guard of the last process left no report; its death kills mysqld")
-            return None
+            return
         self._deliver_events(report, add_notice)
-        return report
+        self.final_report = report
+
+    async def measure_relay_log_end(self) -> RelayLogEnd | None:
+        if self.final_report is None:
+            return None
+        path, written_size = self.final_report.relay_log_end or ("", 0)
+        try:
+            return RelayLogEnd(written_size, await asyncio.to_thread(measure_stored_size, path))
+        except OSError:
+            return RelayLogEnd(written_size, stored_size=0)
 
     def _deliver_events(self, report: GuardReport, add_notice: Callable[[str, str], None]) -> None:
         for number, kind, message in report.events:

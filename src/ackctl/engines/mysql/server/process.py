@@ -122,6 +122,7 @@ class ServerProcess:
             self._error_log_path.replace(self._directory / f"{ERROR_LOG_NAME}.previous")
         self._error_log_offset = 0
         self.guard.remove_files()
+        self.guard_monitor.final_report = None
         self._has_logged_shutdown = self._has_completed_shutdown = self._has_aborted = self._is_ready = False
         self._storage_error = self._data_error = self._login_refusal = None
         # mysqld refuses to start if the PID in a stale lock file has been reused.

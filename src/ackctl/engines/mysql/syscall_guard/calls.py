@@ -48,9 +48,15 @@ class FileCreation:
         except OSError:
             return False
 
-    def is_log_file(self, base_path: str) -> bool:
+    def is_new_log_file(self, base_path: str) -> bool:
+        """A rotation of the master key opens every earlier file with O_CREAT too."""
         name, _, number = os.path.basename(self.path).rpartition(".")
-        return name == os.path.basename(base_path) and number.isdecimal() and self.has_directory_of(base_path)
+        if name != os.path.basename(base_path) or not number.isdecimal():
+            return False
+        with contextlib.suppress(OSError):
+            if os.path.getsize(self.path):
+                return False
+        return self.has_directory_of(base_path)
 
     def open_file(self, added_flags: int = 0) -> contextlib.AbstractContextManager[int]:
         return open_descriptor(self.path, self.flags | added_flags, self.mode)

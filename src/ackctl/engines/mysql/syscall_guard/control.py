@@ -38,13 +38,13 @@ def create_control_files(runtime_directory: str) -> ControlFiles:
     )
 
 
-def _encode_report(server: GuardedServer, last_event_number: int) -> bytes:
+def _encode_report(server: GuardedServer, last_event_number: int, **fields: object) -> bytes:
     report = {
         "server_pid": server.pid,
         "events": server.list_events(last_event_number),
         "is_rotation_delayed": server.is_rotation_delayed,
     }
-    return json.dumps(report).encode()
+    return json.dumps(report | fields).encode()
 
 
 def _answer_probe(server: GuardedServer, probe_listener: socket.socket) -> None:
@@ -70,4 +70,6 @@ def serve_agent(
             server.close_idle_sessions()
         else:
             _answer_probe(server, files.probe_listener)
-    os.write(files.final_report, _encode_report(server, 0))
+    os.write(
+        files.final_report, _encode_report(server, 0, relay_log_end=dispatcher.relay_log_hook.read_end())
+    )

@@ -5,8 +5,10 @@ import os
 import threading
 from collections.abc import Callable
 
-from ackctl.engines.mysql.syscall_guard.calls import FileCreation
-from ackctl.engines.mysql.syscall_guard.hooks import create_file_hooks, create_statement_hooks
+from ackctl.engines.mysql.syscall_guard.calls import CreationHook, FileCreation
+from ackctl.engines.mysql.syscall_guard.hooks import create_statement_hooks
+from ackctl.engines.mysql.syscall_guard.keyring import KeyringHook
+from ackctl.engines.mysql.syscall_guard.relay_log import RelayLogHook
 from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError, SuspendedCall, get_architecture
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
 from ackctl.engines.mysql.syscall_guard.settings import VERSION_FILE_NAME
@@ -23,7 +25,8 @@ class Dispatcher:
         self._listener = listener
         self.shutdown_hook = ShutdownHook(server)
         spill_hook = SpillHook(server, supervised_descriptors)
-        self._file_hooks = (spill_hook, *create_file_hooks(server))
+        self.relay_log_hook = RelayLogHook(server)
+        self._file_hooks: tuple[CreationHook, ...] = (spill_hook, self.relay_log_hook, KeyringHook(server))
         self._statement_hooks = create_statement_hooks(server)
         architecture = get_architecture()
         self._handlers: dict[int, Callable[[SuspendedCall], None]] = {

@@ -30,7 +30,7 @@ class LogRotationHook:
 
     def handle_creation(self, call: FileCreation) -> None:
         server = self._server
-        if not call.is_log_file(server.settings.log_base):
+        if not call.is_new_log_file(server.settings.log_base):
             return
         try:
             self._end_sessions(self._wait_for_commits(call.thread_id))
