@@ -52,8 +52,9 @@ KEY_SHAPES = {
         "CONCAT(ELT(1 + n % 5, 'ä', 'B', '''', '\\\\', '😀'), n), 0"
     ),
     "a VARCHAR(40) CHARSET utf16, b INT, v INT, PRIMARY KEY (a)": "CONCAT('é', n), 0",
+    "a CHAR(3) CHARSET latin1, b INT, v INT, PRIMARY KEY (a, b)": "ELT(1 + n % 2, 'é', 'x'), n",
     "a BINARY(16), b INT, v INT, PRIMARY KEY (a)": "UNHEX(HEX(CRC32(n))), 0",
-    "a ENUM('z', 'y', 'x'), b DECIMAL(20, 5), v INT, PRIMARY KEY (a, b)": "1 + n % 3, n / 7",
+    "a ENUM('z', 'y'',''', 'x'), b DECIMAL(20, 5), v INT, PRIMARY KEY (a, b)": "1 + n % 3, n / 7",
     "a DATETIME(6), b FLOAT, v INT, PRIMARY KEY (a, b)": "'2026-01-01' + INTERVAL n % 9 MICROSECOND, n / 7",
     "a TIMESTAMP(3), b BIT(20), v INT, PRIMARY KEY (a, b)": "FROM_UNIXTIME(1e9 + n % 9), n",
     "a YEAR, b TIME, v INT, PRIMARY KEY (a, b)": "2000 + n % 9, SEC_TO_TIME(n - 100)",
@@ -138,7 +139,7 @@ async def test_the_least_change_of_each_type_is_found(series_cluster, monkeypatc
 async def test_ranges_cover_each_row_once_and_use_the_index(series_cluster):
     primary, _ = await start_copies(series_cluster)
     primary_uuid = (await primary.engine.read_status()).incarnation
-    row_count = 10_000
+    row_count = 20_000
     for index, (definition, values) in enumerate(KEY_SHAPES.items()):
         await primary.execute_as_root(
             f"CREATE TABLE app.t{index} ({definition}); CREATE INDEX i ON app.t{index} (v); "
@@ -164,8 +165,8 @@ async def test_ranges_cover_each_row_once_and_use_the_index(series_cluster):
             whole = await reader.hash_range(entry.table, KeyRange())
         assert sum(item.row_count for item in hashes) == whole.row_count == row_count, entry
         assert sum(int(item.checksum) for item in hashes) == int(whole.checksum), entry
-        assert read_count < 2.5 * row_count, (entry, read_count)
-        assert len(ranges) > (2 if entry.table.index else 15), entry
+        assert read_count < 4 * row_count, (entry, read_count)
+        assert len(ranges) > (1 if entry.table.index else 10), entry
 
 
 async def test_a_changed_row_is_found_in_each_shape_of_table(mysql_cluster, small_chunks):

@@ -1,6 +1,7 @@
 """Reads the tables, their columns and their keys from the data dictionary."""
 
 import hashlib
+import re
 from collections import Counter
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from ackctl.engines.row_hasher import Table, TableEntry
 _IS_USER_TABLE = "table_schema NOT IN ('mysql', 'sys', 'ackctl', 'performance_schema', 'information_schema')"
 """The members' accounts and markers differ by design."""
 _IS_COVERING_PART = "index_type = 'BTREE' AND sub_part IS NULL AND column_name IS NOT NULL"
+_LABEL_PATTERN = re.compile(rb"'(?:[^']|'')*'")
 _LIST_QUERIES = f"""
     SET SESSION information_schema_stats_expiry = 0;
     SELECT table_schema AS schema_name, table_name AS name, IFNULL(data_length, 0) AS data_size,
@@ -28,7 +30,9 @@ _DEFINITION_QUERIES = f"""
     SELECT index_name AS index_name, NOT non_unique AS is_unique, column_name AS name,
         sub_part AS prefix_size, collation = 'D' AS is_descending, {_IS_COVERING_PART} AS is_covering
     FROM information_schema.statistics WHERE table_schema = %s AND table_name = %s
-    ORDER BY index_name, seq_in_index
+    ORDER BY index_name, seq_in_index;
+    SELECT 1 FROM information_schema.tables
+    WHERE table_schema = %s AND table_name = %s AND create_options LIKE '%%partitioned%%'
 """
 
 
@@ -39,7 +43,7 @@ class Column(NamedTuple):
     character_set: str | None
     collation: str | None
     label_count: int
-    """For an ENUM, at least the number of its labels."""
+    """For an ENUM, the number of its labels."""
 
 
 class KeyPart(NamedTuple):
@@ -65,6 +69,7 @@ class TableDefinition(NamedTuple):
     digest: str
     columns: tuple[Column, ...]
     indexes: dict[str, Index]
+    is_partitioned: bool
 
     def find_row_index(self) -> Index | None:
         """Return the index that divides the rows into ranges: the primary key, or the best substitute."""
@@ -95,8 +100,8 @@ async def list_tables(session: Session) -> list[TableEntry]:
 
 
 async def read_definition(session: Session, table: Table) -> TableDefinition | None:
-    column_rows, index_rows = await session.execute_batch(
-        _DEFINITION_QUERIES, *(table.schema, table.name) * 2
+    column_rows, index_rows, partition_rows = await session.execute_batch(
+        _DEFINITION_QUERIES, *(table.schema, table.name) * 3
     )
     if not column_rows:
         return None
@@ -107,7 +112,7 @@ async def read_definition(session: Session, table: Table) -> TableDefinition | N
             bool(row["is_nullable"]),
             row["character_set"],
             row["collation"],
-            label_count=bytes.fromhex(row["column_type"]).count(b"','") + 1,
+            label_count=len(_LABEL_PATTERN.findall(bytes.fromhex(row["column_type"]))),
         )
         for row in column_rows
     }
@@ -116,7 +121,7 @@ async def read_definition(session: Session, table: Table) -> TableDefinition | N
         rows_by_index.setdefault(row["index_name"], []).append(row)
     indexes = {name: _create_index(name, rows, columns) for name, rows in rows_by_index.items()}
     digest = hashlib.sha256(repr((column_rows, index_rows)).encode()).hexdigest()
-    return TableDefinition(digest, tuple(columns.values()), indexes)
+    return TableDefinition(digest, tuple(columns.values()), indexes, bool(partition_rows))
 
 
 def _create_index(name: str, rows: list[Row], columns: dict[str, Column]) -> Index:

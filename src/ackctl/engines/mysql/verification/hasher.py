@@ -131,7 +131,7 @@ class MysqlRowReader(RowReader):
         if table not in self._part_counts:
             part_count = len(scan.key_parts)
             if part_count > scan.min_part_count:
-                query = scan.format_key_query(KeyRange(), 1, part_count)
+                (query,) = scan.format_key_queries(KeyRange(), 1, part_count)
                 (plan, *_) = await self._read_table(table, f"EXPLAIN FORMAT=TRADITIONAL {query}")
                 part_count = scan.min_part_count if "filesort" in (plan["Extra"] or "") else part_count
             self._part_counts[table] = part_count
@@ -141,9 +141,11 @@ class MysqlRowReader(RowReader):
         _, scan = await self._plan_scan(table, key_range)
         if scan is None or not (part_count := await self._count_ordered_parts(table, scan)):
             return None
-        rows = await self._read_table(table, scan.format_key_query(key_range, row_count, part_count))
-        key = scan.create_key(list(rows[0].values())) if rows else None
-        return None if key in (key_range.lower, key_range.upper) else key
+        for query in scan.format_key_queries(key_range, row_count, part_count):
+            if rows := await self._read_table(table, query):
+                key = scan.create_key(list(rows[0].values()))
+                return None if key in (key_range.lower, key_range.upper) else key
+        return None
 
     async def hash_range(self, table: Table, key_range: KeyRange) -> RangeHash:
         digest, scan = await self._plan_scan(table, key_range)

@@ -73,16 +73,22 @@ def _format_comparison(column: Column, value: str | None, *, is_greater: bool) -
     literal = _format_literal(column, value)
     comparison = f"{name} {'>' if is_greater else '<'} {literal}"
     if column.data_type == "enum":
-        # The optimizer uses the index of an ENUM only for equality. With an empty list it would look up
-        # this one value, and ignore the later key parts.
+        # The optimizer uses the index of an ENUM only for equality.
         number = int(float(literal))
-        numbers = range(number + 1, column.label_count + 2) if is_greater else range(number)[:65536]
+        numbers = range(number + 1, column.label_count + 1) if is_greater else range(number)[:65536]
         comparison = f"{name} IN ({', '.join(map(str, numbers))})" if numbers else "FALSE"
     return f"({comparison} OR {name} IS NULL)" if column.is_nullable and not is_greater else comparison
 
 
-def _format_bound(parts: Sequence[KeyPart], key: Key, *, is_lower: bool) -> str:
-    """The optimizer would not use the index for a comparison of row constructors."""
+def _format_order(parts: Sequence[KeyPart]) -> str:
+    terms = (
+        f"source.{quote_name(part.column.name)}{' DESC' if part.is_descending else ''}" for part in parts
+    )
+    return f"ORDER BY {', '.join(terms)}"
+
+
+def _list_alternatives(parts: Sequence[KeyPart], key: Key, *, is_lower: bool) -> list[str]:
+    """Return the terms of a bound's disjunction. The optimizer builds no range from row constructors."""
     alternatives: list[list[str]] = []
     equalities: list[str] = []
     for (column, is_descending), value in zip(parts, key.values[1:], strict=False):
@@ -92,7 +98,7 @@ def _format_bound(parts: Sequence[KeyPart], key: Key, *, is_lower: bool) -> str:
         equalities.append(f"{quote_name(column.name)} {operation}")
     if not is_lower:
         alternatives.append(equalities)
-    return " OR ".join(" AND ".join(terms) for terms in alternatives)
+    return [" AND ".join(terms) for terms in alternatives]
 
 
 def _compute_signature(parts: Sequence[KeyPart]) -> str:
@@ -120,6 +126,7 @@ class Scan(NamedTuple):
     min_part_count: int = 0
     """The further parts are the primary key at the end of a secondary index, which may need a sort."""
     is_key_public: bool = False
+    is_partitioned: bool = False
 
     def accepts_range(self, key_range: KeyRange) -> bool:
         return all(
@@ -128,30 +135,39 @@ class Scan(NamedTuple):
             if key
         )
 
-    def _format_selection(self, key_range: KeyRange) -> str:
-        conditions = [
-            f"({_format_bound(self.key_parts, key, is_lower=is_lower)})"
-            for key, is_lower in ((key_range.lower, True), (key_range.upper, False))
-            if key
-        ]
-        return f"FROM {self.source} WHERE {' AND '.join(conditions) or 'TRUE'}"
+    def _format_bound(self, key: Key | None, *, is_lower: bool) -> str:
+        return (
+            f"({' OR '.join(_list_alternatives(self.key_parts, key, is_lower=is_lower))})" if key else "TRUE"
+        )
 
     def format_hash_query(self, key_range: KeyRange) -> str:
-        checksum = _format_checksum(self.columns)
-        return f"SELECT COUNT(*) AS row_count, {checksum} AS checksum {self._format_selection(key_range)}"
+        lower = self._format_bound(key_range.lower, is_lower=True)
+        upper = self._format_bound(key_range.upper, is_lower=False)
+        return (
+            f"SELECT COUNT(*) AS row_count, {_format_checksum(self.columns)} AS checksum "
+            f"FROM {self.source} WHERE {lower} AND {upper}"
+        )
 
-    def format_key_query(self, key_range: KeyRange, row_count: int, part_count: int) -> str:
+    def format_key_queries(self, key_range: KeyRange, row_count: int, part_count: int) -> list[str]:
+        """Each query reads one interval of the index, in their order. The first with a row has the key.
+
+        For several open intervals in one query, the optimizer may read the index from its start. With
+        ORDER BY it may sort an interval, so only an unbounded read and a merge of partitions have that.
+        """
         parts = self.key_parts[:part_count]
         values = ", ".join(
             f"HEX(CAST({_format_value(column)} AS BINARY)) AS part_{index}"
             for index, (column, _) in enumerate(parts)
         )
-        order = ", ".join(
-            f"source.{quote_name(column.name)}{' DESC' if is_descending else ''}"
-            for column, is_descending in parts
-        )
-        selection = self._format_selection(key_range)
-        return f"SELECT {values} {selection} ORDER BY {order} LIMIT 1 OFFSET {row_count - 1:d}"
+        lower = key_range.lower
+        intervals = _list_alternatives(parts, lower, is_lower=True) if lower else ["TRUE"]
+        upper = self._format_bound(key_range.upper, is_lower=False)
+        is_ordered = self.is_partitioned or lower is None
+        return [
+            f"SELECT {values} FROM {self.source} WHERE {interval} AND {upper} "
+            f"{_format_order(parts[index:]) if is_ordered else ''} LIMIT 1 OFFSET {row_count - 1:d}"
+            for index, interval in reversed(list(enumerate(intervals)))
+        ]
 
     def create_key(self, values: Sequence[str | None]) -> Key:
         parts = self.key_parts[: len(values)]
@@ -188,4 +204,5 @@ def plan_scan(table: Table, definition: TableDefinition) -> Scan | None:
         key_parts,
         min_part_count=min(len(index.parts), len(key_parts)),
         is_key_public=not table.index and index.is_primary,
+        is_partitioned=definition.is_partitioned,
     )
