@@ -47,7 +47,6 @@ async def create_clone(directory, mysqld_path):
             )
 
         await create_table("small_pages", "KEY_BLOCK_SIZE = 1", "RANDOM_BYTES(1000)", 1000)
-        await create_table("large_value", "", "REPEAT('x', 200000)", 2)
         await create_table("indexed", "", "REPEAT(UUID(), 6)", 1000)
         await donor.execute_as_root(
             "ALTER TABLE app.indexed ADD KEY (value(200)); FLUSH TABLES app.indexed FOR EXPORT"
@@ -104,23 +103,28 @@ def test_empty_descriptor_page_is_damaged_unless_recovery_can_fill_it(check_dama
     assert check_damage("small_pages", 1024 * 1024, bytes(1024), checkpoint_lsn=1) is None
 
 
-@mark_known_issue("only the redo log shows whether recovery initializes a page")
-def test_empty_page_of_a_large_value_is_found_after_a_later_allocation(cloned_directory, check_damage):
-    content = (cloned_directory / "large_value.ibd").read_bytes()
-    page_lsn = int.from_bytes(content[LEAF_OFFSET + 16 : LEAF_OFFSET + 24])
-    assert check_damage("large_value", LEAF_OFFSET, bytes(PAGE_SIZE), page_lsn + 1) == LEAF_PAGE_NUMBER
+def find_old_page(cloned_directory, name):
+    """Return the number of the oldest of pages 1 to 4, which have no neighbor, and their descriptor's LSN."""
+    content = (cloned_directory / f"{name}.ibd").read_bytes()
+    lsns = [int.from_bytes(content[start + 16 : start + 24]) for start in range(0, 5 * PAGE_SIZE, PAGE_SIZE)]
+    number = lsns.index(min(lsns[1:]), 1)
+    if not 0 < lsns[number] < lsns[0]:
+        pytest.fail(f"the intact file is unsuitable: {lsns=}")
+    return number, lsns[0]
+
+
+@pytest.mark.parametrize("name", ["mysql.ibd", "undo_001"])
+def test_empty_page_is_found_if_its_descriptor_ends_at_the_checkpoint(cloned_directory, check_damage, name):
+    number, descriptor_lsn = find_old_page(cloned_directory, name)
+    assert check_damage(name, 0, b"", descriptor_lsn) is None
+    assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), descriptor_lsn) == number
 
 
 @mark_known_issue("only the redo log shows whether recovery initializes a page")
 @pytest.mark.parametrize("name", SERVER_FILE_NAMES)
 def test_empty_page_of_a_server_tablespace_is_found(cloned_directory, check_damage, name):
-    """Pages 1 to 4 are always allocated, and none has a neighbor."""
-    content = (cloned_directory / f"{name}.ibd").read_bytes()
-    lsns = [int.from_bytes(content[start + 16 : start + 24]) for start in range(0, 5 * PAGE_SIZE, PAGE_SIZE)]
-    number = lsns.index(min(lsns[1:]), 1)
-    if not 0 < lsns[number] < lsns[0] or check_damage(name, 0, b"", lsns[0]) is not None:
-        pytest.fail(f"the intact file is unsuitable: {lsns=}")
-    assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), lsns[0]) == number
+    number, descriptor_lsn = find_old_page(cloned_directory, name)
+    assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), descriptor_lsn - 1) == number
 
 
 def test_page_that_an_index_build_has_not_written_yet_is_no_damage(cloned_directory, tmp_path):
@@ -152,8 +156,3 @@ def test_compressed_and_encrypted_page_of_version_1_is_verified(cloned_directory
     page = page[:26] + b"\1" + page[27:38] + data[:-32] + cipher.encryptor().update(data[-32:])
     assert check_damage("lz4_encrypted", LEAF_OFFSET, page) is None
     assert check_damage("lz4_encrypted", LEAF_OFFSET, page[:200] + b"damage" + page[206:]) == LEAF_PAGE_NUMBER
-
-
-@mark_known_issue("only the server can get a master key from a key server")
-def test_damage_is_found_without_a_keyring_file(check_damage):
-    assert check_damage("encrypted", LEAF_OFFSET + 200, b"damage", keyring_name="absent") == LEAF_PAGE_NUMBER

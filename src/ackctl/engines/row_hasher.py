@@ -90,7 +90,7 @@ class RowReader(ABC):
 
     @abstractmethod
     async def find_range_end(self, table: Table, key_range: KeyRange, row_count: int) -> Key | None:
-        """Return the key of row `row_count` of the range, or None if the range cannot be divided there."""
+        """Return a key that divides the range after `row_count` rows or a few times as many, or None."""
 
     @abstractmethod
     async def hash_range(self, table: Table, key_range: KeyRange) -> RangeHash: ...

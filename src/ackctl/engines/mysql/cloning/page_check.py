@@ -143,7 +143,7 @@ class _Tablespace:
 
 
 def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> int | None:
-    """An empty page is damaged if it was linked or allocated before the checkpoint. Recovery fills others."""
+    """An empty page is damaged if it was linked or allocated by the checkpoint. Recovery fills others."""
     with path.open("rb", buffering=_READ_SIZE) as file:
         first_page = os.pread(file.fileno(), _MAX_PAGE_SIZE, 0)
         if int.from_bytes(first_page[24:26]) != _SPACE_HEADER_TYPE:
@@ -154,7 +154,7 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
         descriptor_page = empty_page = bytes(page_size)
         are_required = bytearray(page_count)
         legacy_pages: dict[int, bytes] = {}
-        has_old_header = _HEADER.unpack_from(first_page)[3] < checkpoint_lsn
+        has_old_header = _HEADER.unpack_from(first_page)[3] <= checkpoint_lsn
         for number in range(page_count):
             page = tablespace.decode_page(file.read(page_size))
             if number in tablespace.doublewrite_numbers:
@@ -169,7 +169,7 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
                 empty_numbers += [number] if is_allocated else []
                 # The system tablespace has pages that are allocated and never written.
                 if is_allocated and not tablespace.is_system:
-                    are_required[number] |= _HEADER.unpack_from(descriptor_page)[3] < checkpoint_lsn
+                    are_required[number] |= _HEADER.unpack_from(descriptor_page)[3] <= checkpoint_lsn
             elif is_allocated or is_descriptor:
                 if tablespace.is_damaged(page):
                     return number
@@ -181,7 +181,7 @@ def find_damaged_page(path: Path, keyring_path: Path, checkpoint_lsn: int) -> in
                         legacy_pages.clear()
                 _, *neighbors, lsn, page_type = _HEADER.unpack_from(page)
                 for neighbor in neighbors:
-                    if page_type == _INDEX_TYPE and lsn < checkpoint_lsn and neighbor < page_count:
+                    if page_type == _INDEX_TYPE and lsn <= checkpoint_lsn and neighbor < page_count:
                         are_required[neighbor] = True
     return next(
         (number for number in empty_numbers if are_required[number]), find_legacy_mismatch(legacy_pages)
