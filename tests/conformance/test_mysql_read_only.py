@@ -85,9 +85,14 @@ async def test_next_connection_removes_an_interrupted_account_change(mysql_clust
 
 async def test_failed_account_change_is_an_error(mysql_cluster):
     (server,) = await mysql_cluster.start_copies(1)
-    await server.engine.set_allowed_replicas(frozenset({"test-2"}))
-    state = await server.execute_as_root(STATE_QUERY)
     user = get_replica_user(server.context, "test-2")
+    # The account that the driver creates has SYSTEM_USER, so it cannot be a mandatory role.
+    await server.execute_as_root(
+        "SET sql_log_bin = OFF, GLOBAL super_read_only = OFF; CREATE USER %s; "
+        "SET GLOBAL super_read_only = ON",
+        user,
+    )
+    state = await server.execute_as_root(STATE_QUERY)
     await server.execute_as_root("SET GLOBAL mandatory_roles = %s", user)
     with pytest.raises(EngineError, match="mandatory role"):
         await server.engine.set_allowed_replicas(frozenset())

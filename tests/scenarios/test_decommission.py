@@ -187,10 +187,11 @@ def release_and_import_cluster(fleet):
         fleet.run_command(
             "adopt",
             "orders",
+            "--defer-restart",
             *(f"--server={item.host}={directory}/{item.host}/login.cnf" for item in instances),
         )
 
-    fleet.run_command("wait", "orders")
+    fleet.wait_until_ready("orders")
     return instances, processes
 
 

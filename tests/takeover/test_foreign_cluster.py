@@ -9,8 +9,10 @@ import tomllib
 import pytest
 
 from ackctl.config.mysql_options import DURABILITY_OPTIONS
-from ackctl.lab.fleet import LocalFleet
-from ackctl.lab.local.processes import kill_processes
+from ackctl.lab.errors import LabError
+from ackctl.lab.fleet import LocalFleet, is_converged
+from ackctl.lab.jobs.mysql import MysqlJobs
+from ackctl.lab.local.processes import is_process_alive, kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.authority import create_authority, issue_certificate
 from tests.support.adoption import read_findings, run_adopt
@@ -57,6 +59,31 @@ def apply_reported_spec(fleet: LocalFleet, report: str, settings: str) -> None:
     fleet.run_command("apply", str(path), "--wait")
 
 
+def test_adoption_ends_with_a_restart_of_each_server(fleet, start_servers):
+    primary, *replicas = servers = start_servers(1, 2, 3)
+    primary.enable_source(ack_count=1)
+    for replica in replicas:
+        replica.follow_source(primary)
+    processes = [server.find_process() for server in servers]
+    with run_write_load([server.address for server in servers]) as load:
+        result = run_adopt(fleet, servers, "--wait", defers_restart=False)
+        assert result.returncode == 0, result.stdout + result.stderr
+        load.wait_for_writes()
+    assert not any(map(is_process_alive, processes))
+    status = fleet.wait_for_status("payments", lambda status: status.state == "ready")
+    for instance in status.instances:
+        wait_until(
+            lambda address=instance.address: read_row_ids(address) >= set(load.acknowledged_ids),
+            "the rows",
+            TIMEOUT,
+        )
+    jobs = MysqlJobs(fleet, fleet.get_instance(status.primary))
+    asyncio.run(jobs.run_program("mysql", "-e", "CREATE DATABASE shop"))
+    with pytest.raises(LabError, match="ERROR 1227"):
+        asyncio.run(jobs.run_program("mysql", "-e", "SET sql_log_bin = 0"))
+    asyncio.run(jobs.run_program("mysql", "-e", "SET sql_log_bin = 0", is_superuser=True))
+
+
 def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
     *members, outsider = servers = start_servers(1, 2, 2, 4)
     primary, replica, async_replica = members
@@ -72,6 +99,7 @@ def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
         assert [server.find_process() for server in members] == processes
         status = fleet.get_status("payments")
         assert (status.primary, status.ack_count, status.connected_acker_count) == ("payments-1", 1, 2)
+        assert status.state == "degraded"
         assert [server.read_channel()["Source_User"] for server in members[1:]] == [
             "ackctl_replica_2",
             "ackctl_replica_3",
@@ -302,7 +330,7 @@ def test_own_certificate_is_kept(fleet, start_servers, tmp_path):
     primary.kill()
     primary.wait_until_running()
     assert primary.read_variable("ssl_cert") == str(tls.certificate_file)
-    fleet.wait_for_status("payments", lambda status: status.state == "ready" and status.is_gate_open)
+    fleet.wait_for_status("payments", lambda status: is_converged(status) and status.is_gate_open)
 
 
 @pytest.mark.parametrize(("signal_number", "is_exposed"), [(signal.SIGKILL, False), (signal.SIGTERM, True)])

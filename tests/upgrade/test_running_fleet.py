@@ -1,5 +1,6 @@
 """A fleet that the previous release started is upgraded process by process, under load."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 from ackctl.config.fleet_file import parse_fleet_file
 from ackctl.lab.errors import LabError
 from ackctl.lab.experiment import Experiment, Traffic
+from ackctl.lab.fleet import is_converged
+from ackctl.lab.jobs.mysql import MysqlJobs
 from ackctl.lab.waiting import wait_until
 from tests.support.fleet_files import format_fleet_file
 from tests.support.old_release import upgrade_process
@@ -74,8 +77,14 @@ def test_upgrade_during_a_resize_fails_no_write(start_old_scenario, old_release,
 
     fleet.run_command("uncordon", spare_host)
     scenario.declare(max_clone_rate="200MB/s")
-    status = scenario.wait_until_ready()
+    status = scenario.wait_for_status(is_converged)
     assert (status.ack_count, len(status.instances), get_pids(scenario)) == (2, 5, pids)
+    if engine == "mysql":
+        assert (status.state, status.reason_code) == ("degraded", "servers_unguarded")
+        jobs = MysqlJobs(fleet, fleet.get_instance(scenario.primary))
+        with pytest.raises(LabError, match="ERROR 1227"):
+            asyncio.run(jobs.run_program("mysql", "-e", "SET sql_log_bin = 0"))
+        asyncio.run(jobs.run_program("mysqldump", "--all-databases", "--single-transaction"))
     assert all(instance.configuration.manifest for instance in fleet.list_instances())
     scenario.resize(remove=scenario.replicas)
     scenario.wait_for_events("delete_instance", 2)

@@ -36,7 +36,13 @@ _SEVERITY_TITLES = {
     "admin_accounts",
     multiple=True,
     metavar="USER@HOST",
-    help="An account that may bypass the write gate, because no application uses it. Repeatable.",
+    help="An account that may bypass the log or the gate, because no application uses it. Repeatable.",
+)
+@click.option(
+    "--defer-restart",
+    "defers_restart",
+    is_flag=True,
+    help="Omit the rolling restart that ends an adoption. The cluster is degraded until `ackctl restart`.",
 )
 @click.option(
     "--lost-host",
@@ -58,6 +64,7 @@ _SEVERITY_TITLES = {
 def adopt_clusters(
     servers: tuple[str, ...],
     admin_accounts: tuple[str, ...],
+    defers_restart: bool,
     lost_hosts: tuple[str, ...],
     keep_history: str | None,
     create: bool,
@@ -65,8 +72,10 @@ def adopt_clusters(
 ) -> None:
     """Take over a running MySQL cluster, or take control again after a restore of the store."""
     if not servers:
-        if admin_accounts:
-            raise ValidationError("--admin-account needs --server")
+        if admin_accounts or defers_restart:
+            raise ValidationError(
+                f"--{'admin-account' if admin_accounts else 'defer-restart'} needs --server"
+            )
         submit_change(
             types.ADOPT, lost_hosts=lost_hosts, keep_history=keep_history, create=create, **arguments
         )
@@ -88,6 +97,7 @@ def adopt_clusters(
         cluster=arguments["clusters"][0],
         servers=_parse_servers(servers),
         admin_accounts=admin_accounts,
+        defers_restart=defers_restart,
         dry_run=arguments["dry_run"],
     )
     _adopt_servers(
@@ -125,7 +135,7 @@ def _adopt_servers(
     client = options.create_client(config)
     response = client.call(types.ADOPT_SERVERS, msgspec.structs.replace(request, dry_run=True))
     if not as_json:
-        click.echo(format_report(response.report))
+        click.echo(format_report(response.report, defers_restart=request.defers_restart))
     if not request.dry_run and not response.report.blockers:
         response = client.call(types.ADOPT_SERVERS, request)
     if as_json:
@@ -142,7 +152,7 @@ def _adopt_servers(
         click.echo(format_completion(ready, generations), err=as_json)
 
 
-def format_report(report: ImportReport) -> str:
+def format_report(report: ImportReport, *, defers_restart: bool) -> str:
     members = ", ".join(f"{instance} on {host}" for host, instance in report.instances.items())
     lines = [f"{report.cluster}: {members}"]
     for severity, title in _SEVERITY_TITLES.items():
@@ -158,6 +168,8 @@ def format_report(report: ImportReport) -> str:
     for number, step in enumerate(report.steps, start=1):
         prefix = f"  {number:2}. {step.host}: "
         lines.append(prefix + f"\n{' ' * len(prefix)}".join(step.changes))
+    if report.steps and not defers_restart:
+        lines.append("  Then each server restarts with the syscall guard, the primary after a switchover.")
     spec = report.spec
     lines += ["", "For the fleet file:", f"  [clusters.{report.cluster}]", '  engine = "mysql"']
     lines += (f"  {key} = {getattr(spec, key)}" for key in ("replicas", "ack_count", "ack_floor"))

@@ -87,11 +87,12 @@ def _poll_clusters(
 
 
 def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
-    """Lag and prepared XA transactions prolong no wait for a change: the planner reports them last."""
+    """The planner reports the three reasons below last, so they prolong no wait for a change."""
     if target.is_done:
         return target.is_done(cluster)
     is_done = cluster.state in types.CONVERGED_STATES or (
-        bool(target.generations) and cluster.reason_code in ("replica_lagging", "xa_transactions_unresolved")
+        bool(target.generations)
+        and cluster.reason_code in ("replica_lagging", "xa_transactions_unresolved", "servers_unguarded")
     )
     if cluster.name in target.resized_names and cluster.state == "degraded":
         is_done |= cluster.completed_generation == cluster.generation
@@ -99,7 +100,8 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
 
 
 def _can_progress(cluster: ClusterStatus) -> bool:
-    return not (cluster.is_paused or cluster.state in ("blocked", "paused"))
+    is_stopped = cluster.is_paused or cluster.state in ("blocked", "paused")
+    return not is_stopped and cluster.reason_code != "servers_unguarded"
 
 
 def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:

@@ -21,7 +21,7 @@ from ackctl.lab.errors import InvalidLabInputError, LabError, WaitTimeoutError
 from ackctl.lab.faults import ActiveFault, Fault, FaultInjector
 from ackctl.lab.faults.fencing_gaps import find_fencing_gaps
 from ackctl.lab.faults.targets import Targets
-from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet
+from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions, LocalFleet, is_converged
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import Burst, ClusterLoad, LoadGenerator, Workload, distribute_rate
 from ackctl.lab.local.mysql import ensure_application_account
@@ -187,7 +187,7 @@ class Experiment:
 
     def _wait_for_recovery(self, clusters: list[str], timeout: float) -> None:
         def is_recovered(status: api.ClusterStatus) -> bool:
-            return status.state in ("ready", "released") or status.name not in clusters
+            return is_converged(status) or status.state == "released" or status.name not in clusters
 
         self.fleet.wait_for_statuses((), is_recovered, timeout, "the state ready")
         success_counts = {name: self.load.count_successes(name) for name in clusters}

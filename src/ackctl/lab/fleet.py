@@ -62,6 +62,11 @@ def declare_new_fleet(client: Client, hosts: dict[str, HostSpec]) -> None:
     client.call(api.ADOPT, api.AdoptRequest(clusters=("*",), create=True))
 
 
+def is_converged(status: api.ClusterStatus) -> bool:
+    """A local fleet also runs on a machine that cannot give its servers the syscall guard."""
+    return status.state == "ready" or status.reason_code == "servers_unguarded"
+
+
 class LocalFleet:
     """Its processes outlive this object, except the proxy. As a context manager it stops them on exit."""
 
@@ -263,7 +268,7 @@ class LocalFleet:
 
     def wait_until_ready(self, *clusters: str, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Unlike `ackctl wait`, continue through the state `blocked`, which a fault can cause for a time."""
-        self.wait_for_statuses(clusters, lambda status: status.state == "ready", timeout, "the state ready")
+        self.wait_for_statuses(clusters, is_converged, timeout, "the state ready")
 
     def wait_for_statuses(
         self,

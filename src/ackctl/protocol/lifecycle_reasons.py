@@ -7,6 +7,13 @@ class Decommissioned(Converged, frozen=True):
     """The deletion or release has done all that it can do now."""
 
 
+class ServersUnguarded(Converged, frozen=True):
+    message_template = "the current syscall guard is missing on {instances}, so some faults can lose data"
+    action_template = "run `ackctl restart {cluster}`; if that does not help, read the instances' warnings"
+    cluster: str
+    instances: tuple[str, ...]
+
+
 class ClusterStopped(Decommissioned, frozen=True):
     message_template = "the cluster is stopped, and the data is kept until {deadline}"
     action_template = "remove the cluster from the fleet file, or undo this with `ackctl cancel {cluster}`"

@@ -8,7 +8,7 @@ from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
 from ackctl.protocol.instance.health import HealthState
-from ackctl.protocol.lifecycle_reasons import Decommissioned
+from ackctl.protocol.lifecycle_reasons import Decommissioned, ServersUnguarded
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait, XaTransactionsUnresolved
@@ -36,7 +36,7 @@ def get_cluster_state(
     if isinstance(outcome.reason, Decommissioned):
         return ClusterState.RELEASED if record.disposition is Disposition.RELEASE else ClusterState.DELETED
     if isinstance(outcome.reason, Converged):
-        return ClusterState.READY
+        return ClusterState.DEGRADED if isinstance(outcome.reason, ServersUnguarded) else ClusterState.READY
     if isinstance(outcome.reason, ReplicaLagging | XaTransactionsUnresolved | VerifyingSuspectTables):
         return ClusterState.DEGRADED
     is_in_service = not record.is_ended and record.disposition is not Disposition.DELETION

@@ -276,6 +276,9 @@ class AdoptServersRequest(Request, frozen=True, kw_only=True):
         ),
     ]
     admin_accounts: Annotated[
-        tuple[str, ...], Meta(description="The `user@host` accounts that may bypass the write gate.")
+        tuple[str, ...], Meta(description="The `user@host` accounts that may bypass the log or the gate.")
     ] = ()
+    defers_restart: Annotated[
+        bool, Meta(description="Omit the final rolling restart. The cluster is `degraded` until one.")
+    ] = False
     dry_run: bool = False

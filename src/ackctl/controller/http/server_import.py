@@ -27,6 +27,7 @@ from ackctl.engines.mysql.takeover.report import ImportReport
 from ackctl.protocol import commands
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import Configuration, Peer, PrimaryRole, ReplicaRole, Role
+from ackctl.protocol.lifecycle_commands import request_restart
 from ackctl.protocol.record import ClusterRecord, Importing, Recovering
 from ackctl.protocol.recovery.inventory import Inventory, get_import_hosts
 from ackctl.protocol.recovery.rebuild import recover_cluster
@@ -270,7 +271,9 @@ class ServerImport:
             imported = recover_cluster(
                 replace(record, mode=Recovering(), is_imported=True), inventory, time.time()
             )
-            return replace(imported, last_instance_number=record.last_instance_number)
+            imported = replace(imported, last_instance_number=record.last_instance_number)
+            # Only a server that an agent has started has the syscall guard.
+            return imported if self._request.defers_restart else request_restart(imported)
 
         return await self._commit_record(
             create_record, Rebuild(inventory), "adopt: the agents manage every server"

@@ -47,7 +47,9 @@ class Assessment(NamedTuple):
 
 def is_settled(status: Assessment | ClusterStatus) -> bool:
     """Whether only an operator or a fault changes the state."""
-    return status.state in (*CONVERGED_STATES, "blocked", "paused")
+    return (
+        status.state in (*CONVERGED_STATES, "blocked", "paused") or status.reason_code == "servers_unguarded"
+    )
 
 
 def assess_unobserved(record: ClusterRecord, reason: str) -> Assessment:
@@ -73,6 +75,7 @@ def _may_be_switchover(assessment: Assessment) -> bool:
             UNOBSERVED_CODE,
             "replica_lagging",
             "xa_transactions_unresolved",
+            "servers_unguarded",
         )
     return assessment.reason_code == "gate_closed"
 

@@ -110,7 +110,8 @@ def add_rollouts(status: ClusterStatus, rollouts: Iterable[Rollout], *, is_wait:
             continue
         status = replace(status, rollouts=(*status.rollouts, rollout.name))
         is_awaited = rollout.is_in_progress and rollout.entries[status.name].state in ("pending", "changing")
-        if is_awaited and status.state == "ready" and (is_wait or not rollout.is_stopped):
+        is_idle = status.state == "ready" or status.reason_code == "servers_unguarded"
+        if is_awaited and is_idle and (is_wait or not rollout.is_stopped):
             status = replace(
                 status,
                 state="paused" if rollout.is_stopped else "resizing",

@@ -11,7 +11,7 @@ from ackctl.config.mysql_options import (
     TLS_OPTION_NAMES,
     is_option_permitted,
 )
-from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS
+from ackctl.engines.mysql.configuration.files import NATIVE_FOREIGN_KEYS, TRUSTED_CREATORS_OPTION
 from ackctl.engines.mysql.configuration.script_variables import SCRIPT_VARIABLE_DEFAULTS
 from ackctl.engines.mysql.configuration.temporary_tablespaces import list_own_options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
@@ -100,11 +100,11 @@ def _get_configured_options(facts: ServerFacts) -> dict[str, str]:
     names -= {
         name for name, default in SCRIPT_VARIABLE_DEFAULTS.items() if facts.variables.get(name) == default
     }
-    written_value = _normalize_value(options.get(NATIVE_FOREIGN_KEYS, ""))
-    if written_value == "ON" and facts.variables.get(NATIVE_FOREIGN_KEYS) == "OFF":
-        # An earlier import has appended this default, which the status shows as pending until a restart.
-        del options[NATIVE_FOREIGN_KEYS]
-        names.remove(NATIVE_FOREIGN_KEYS)
+    for name in (NATIVE_FOREIGN_KEYS, TRUSTED_CREATORS_OPTION):
+        if _normalize_value(options.get(name, "")) == "ON" and facts.variables.get(name) == "OFF":
+            # An earlier import has appended this default, which is not in effect yet.
+            del options[name]
+            names.remove(name)
     options |= {name: facts.variables[name] for name in names & facts.variables.keys()}
     if "time_zone" in options:
         options["default_time_zone"] = options.pop("time_zone")
