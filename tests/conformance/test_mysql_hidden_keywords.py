@@ -1,14 +1,11 @@
 """The process list ends a statement's text after 64 KiB, and its fallback on MySQL 9 at the first NUL."""
 
 import tracemalloc
-from dataclasses import replace
 
 import pytest
 
-from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck
 from ackctl.engines.mysql.clients import xa
 from tests.conformance.test_mysql_client_text import cluster  # noqa: F401
-from tests.conformance.test_mysql_diverging_statements import ADD_KEY, KEYLESS_TABLE, count_marks
 from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
@@ -37,23 +34,6 @@ async def test_xa_commit_after_a_comment_is_found(server):
             assert await xa.list_running_statements(root) == {thread_id}
             await root.execute("UNLOCK TABLES")
             await get_result(commit)
-
-
-async def test_alter_table_after_a_comment_is_awaited(server):
-    context = replace(server.context, runtime_directory=server.context.runtime_directory.parent)
-    check = RenumberingCheck(context, server.engine._connection.control)
-    async with server.open_root_session() as root, server.open_app_session() as client:
-        for index, comment in enumerate(COMMENTS):
-            await client.execute(KEYLESS_TABLE.format(f"t{index}"))
-            await check.examine_log()
-            await root.execute(f"BEGIN; SELECT * FROM app.t{index}")
-            alteration = server.start_task(client.execute(f"{comment} {ADD_KEY.format(f't{index}')}"))
-            await wait_until(lambda: root.list_threads("state = 'Waiting for table metadata lock'"))
-            await check.examine_log()
-            await root.execute("COMMIT")
-            await get_result(alteration)
-            await check.examine_log()
-            assert count_marks(await server.engine.read_status()) == index + 1
 
 
 async def test_fallback_keeps_only_the_start_of_each_statement(server):

@@ -12,7 +12,7 @@ import pytest
 
 from ackctl.engines import backlog_file, log_volumes, page_cache
 from ackctl.engines.interface import ProcessState
-from ackctl.engines.mysql.checks.renumbered_rows import _list_logs
+from ackctl.engines.mysql.checks.unguarded_numbering import _list_logs
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.engines.mysql.formats.log_files import get_header_size
 from ackctl.engines.mysql.server.manual_changes import ChangeTracker
@@ -75,7 +75,7 @@ def create_server(directory, log_content, *, is_guarded):
     (directory / ERROR_LOG_NAME).write_bytes(log_content)
     if is_guarded:
         (directory / THREAD_FILE_NAME).symlink_to("1/task/1")
-    return ServerProcess(SimpleNamespace(runtime_directory=directory), None)
+    return ServerProcess(SimpleNamespace(data_directory=directory, runtime_directory=directory), None)
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,6 @@ from ackctl.engines.log_volumes import DATA_STAMP_NAME, find_volume_error, load_
 from ackctl.engines.mysql.configuration.files import get_log_paths
 from ackctl.engines.mysql.server.log_directories import create_log_directories
 from tests.support.fleet_files import format_fleet_file
-from tests.support.known_issues import mark_known_issue
 
 
 def create_instance(tmp_path, name="pay-1", **options):
@@ -153,15 +152,3 @@ def test_rollback_of_one_directory_stays_a_mismatch_until_it_is_undone(tmp_path,
     assert "different moments" in find_volume_error(context)
     (tmp_path / "new").rename(path)
     assert find_volume_error(context) is None
-
-
-@mark_known_issue("only MySQL could put a stamp in each commit")
-def test_rollback_to_a_snapshot_after_the_last_renewal_is_a_mismatch(tmp_path, context):
-    (directory,) = tmp_path.glob("pay-1-*")
-    (directory / "binlog.000001").write_bytes(b"first commit")
-    renew_stamps(context)
-    shutil.copytree(directory, tmp_path / "snapshot")
-    (directory / "binlog.000001").write_bytes(b"first commit, second commit")
-    (context.data_directory / "items.ibd").write_bytes(b"second commit")
-    shutil.copytree(tmp_path / "snapshot", directory, dirs_exist_ok=True)
-    assert find_volume_error(context)

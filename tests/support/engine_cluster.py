@@ -126,7 +126,10 @@ class EngineInstance(ABC):
                 try:
                     return await self.engine.connect()
                 except EngineError as error:
-                    if "is not running" in str(error):
+                    has_exited = "is not running" in str(error)
+                    if has_exited and self.engine.has_finished_preparatory_run():
+                        await self.engine.start()
+                    elif has_exited or "different moments" in str(error):
                         raise
                 await asyncio.sleep(POLL_INTERVAL)
 

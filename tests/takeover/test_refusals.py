@@ -124,6 +124,7 @@ def test_unsupported_setups_block_the_adoption(fleet, start_servers):
     primary.execute(
         "SET sql_log_bin = OFF; GRANT INSERT ON app.* TO repl; SET GLOBAL rpl_semi_sync_source_enabled = OFF"
     )
+    primary.execute("CREATE TABLE app.days (paid_at TIMESTAMP, day DATE AS (DATE(paid_at)) STORED)")
     chained_replica.execute("SET GLOBAL replica_exec_mode = IDEMPOTENT")
     result = run_adopt(fleet, servers, "--json")
     assert result.returncode == 1
@@ -131,6 +132,7 @@ def test_unsupported_setups_block_the_adoption(fleet, start_servers):
         ("spec", "host-1"),
         ("semi_sync", "host-1"),
         ("shared_account", "host-1"),
+        ("generated_column", "host-1"),
         ("filter", "host-2"),
         ("channel", "host-2"),
         ("channel", "host-3"),

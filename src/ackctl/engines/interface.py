@@ -15,6 +15,7 @@ from msgspec import Struct
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.row_hasher import RowHasher
+from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -165,6 +166,7 @@ class Engine(ABC):
 
     def __init__(self, context: InstanceContext) -> None:
         self.context = context
+        self.suspect_file = SuspectFile(context.runtime_directory)
 
     @abstractmethod
     def has_data_files(self) -> bool:
@@ -261,6 +263,10 @@ class Engine(ABC):
     async def measure_relay_log_end(self) -> RelayLogEnd | None:
         """Call between `examine_exit` and `start`. None if the exited process had no guard that reported."""
         return RelayLogEnd(written_size=0, stored_size=0)
+
+    def has_finished_preparatory_run(self) -> bool:
+        """Return whether the process has exited as planned, so that the next `start` continues."""
+        return False
 
     def read_last_error(self) -> str:
         """Return the logged cause of the last exit. The log of a discarded instance is deleted with it."""

@@ -5,6 +5,7 @@ error. Each directory therefore has a *stamp*, a random value that the agent rep
 journal/log-volumes.md has the alternatives.
 """
 
+import contextlib
 import os
 import secrets
 from pathlib import Path
@@ -18,6 +19,8 @@ from ackctl.transport.files import write_private_file
 
 LAYOUT_FILE_NAME = "log-layout.json"
 DATA_STAMP_NAME = ".ackctl-stamp"
+ERROR_FILE_NAME = ".ackctl-volume-error"
+"""In a data directory that the engine has found not to match its logs, although the stamps do."""
 
 
 class LogLayout(Struct, frozen=True, kw_only=True):
@@ -26,6 +29,8 @@ class LogLayout(Struct, frozen=True, kw_only=True):
     log_base: str = ""
     relay_log_base: str = ""
     redo_directory: str = ""
+    page_directories: tuple[str, ...] = ()
+    """Those of an imported server's undo, system and doublewrite files."""
     is_owned: bool = False
     """The agent has created `directories` for this instance alone."""
     declared_paths: dict[str, str] = {}
@@ -34,7 +39,7 @@ class LogLayout(Struct, frozen=True, kw_only=True):
     @property
     def directories(self) -> list[Path]:
         paths = {os.path.dirname(self.log_base), os.path.dirname(self.relay_log_base), self.redo_directory}
-        return sorted({Path(path) for path in paths if os.path.isabs(path)})
+        return sorted({Path(path) for path in paths.union(self.page_directories) if os.path.isabs(path)})
 
     @property
     def owned_directories(self) -> list[Path]:
@@ -80,6 +85,10 @@ def read_stamps(path: Path) -> set[str]:
         return set()
 
 
+def store_volume_error(context: InstanceContext, error: str) -> None:
+    write_private_file(context.data_directory / ERROR_FILE_NAME, error, is_durable=True)
+
+
 def find_volume_error(context: InstanceContext) -> str | None:
     layout, data_path = load_layout(context.runtime_directory), context.data_directory / DATA_STAMP_NAME
     accepted_stamps = read_stamps(data_path)
@@ -95,6 +104,9 @@ def find_volume_error(context: InstanceContext) -> str | None:
                 f"log_directory={path.parent} and data_directory={context.data_directory} are from "
                 "different moments; one of them was restored or replaced"
             )
+    if layout.directories:
+        with contextlib.suppress(OSError):
+            return read_polled_file(context.data_directory / ERROR_FILE_NAME).decode()
     return None
 
 

@@ -404,6 +404,7 @@ class Instance:
             if durable and durable.record_summary
             else INITIAL_VERSION,
             closed_epoch=stored.closed_epoch,
+            suspect_tables=self.engine.suspect_file.suspects,
             client_address=address if stored.port else "",
             peer_address=address if stored.port else "",
             notices=stored.notices,

@@ -49,7 +49,8 @@ async def read_final_status(instance: Instance) -> bool:
 
 async def _read_copy(instance: Instance, incarnation: str) -> bool:
     await _save_read(instance, FinalRead(incarnation))
-    for _ in range(MAX_STARTUP_EXIT_COUNT):
+    exit_count = 0
+    while exit_count < MAX_STARTUP_EXIT_COUNT:
         try:
             if not (instance.has_process() or instance.configuration.is_final):
                 await instance.engine.disconnect()
@@ -60,6 +61,9 @@ async def _read_copy(instance: Instance, incarnation: str) -> bool:
         except OPERATION_ERRORS as error:
             cause = describe_error(error)
             await instance.stop_process()
+            exit_count += (
+                instance.configuration.is_final or not instance.engine.has_finished_preparatory_run()
+            )
         else:
             track_commits(instance, status)
             instance.last_held_set |= status.held_set

@@ -388,8 +388,10 @@ class IncarnationMonitor:
         self._gate.invalidate_barrier()
 
     def _awaits_log_scan(self, status: EngineStatus) -> bool:
-        """Rule 11 takes the set of a read-only primary as final."""
-        return isinstance(self._role, PrimaryRole) and status.has_unexamined_log
+        """Rules 9 and 11 take the sets of a fenced replica and of a read-only primary with their suspects."""
+        return status.has_unexamined_log and (
+            isinstance(self._role, PrimaryRole) or self._role == FENCED_ROLE
+        )
 
     def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
         is_deferred = self._backup_wait.is_active or self._awaits_log_scan(status)
@@ -471,6 +473,7 @@ class IncarnationMonitor:
             has_pending_passwords=instance.engine.has_pending_passwords(),
             clone_precondition_error=status.omitted_data_error
             or instance.engine.get_clone_precondition_error(),
+            nondeterministic_tables=status.nondeterministic_tables,
             may_omit_data=status.omitted_data_error is not None,
             warnings=(
                 *(item.message for item in status.warnings),

@@ -224,7 +224,8 @@ class Supervisor:
         if time.monotonic() - started_at >= STABLE_UPTIME:
             self._restart_backoff.reset()
         if not instance.has_process():
-            if instance.state_file.current.incarnation is None:
+            has_answered = instance.state_file.current.incarnation is not None
+            if not (has_answered or instance.engine.has_finished_preparatory_run()):
                 instance.start_tracker.record_startup_exit(instance.engine.read_last_error())
             if instance.has_data_files():
                 instance.publish_observation(InstanceState.DOWN, error=instance.start_tracker.exit_error)

@@ -145,7 +145,7 @@ class MysqlEngine(Engine):
         if self.get_process_state() in (ProcessState.RUNNING, ProcessState.SHUTTING_DOWN):
             return
         try:
-            recovery_run = await self._process.prepare_recovery_run()
+            recovery_run = await self._process.prepare_recovery_run(self.suspect_file)
             await self._process.prepare_keyring(recovery_run.program if recovery_run else None)
             cloned_keys.mark_first_recovery(self.context)
             files.renew_server_uuid(self.context)
@@ -186,6 +186,9 @@ class MysqlEngine(Engine):
     def read_storage_error(self) -> str | None:
         return self._process.read_storage_error()
 
+    def has_finished_preparatory_run(self) -> bool:
+        return self._process.gtid_check.has_finished_run()
+
     def read_last_error(self) -> str:
         return self._process.read_errors()
 
@@ -223,6 +226,7 @@ class MysqlEngine(Engine):
                     password_rotation.LOG_ROTATION_STATEMENT,
                 )
             )
+            await self._process.gtid_check.compare_sets(session)
             await finish_upgrade(session, self.context)
             await asyncio.to_thread(record_program, self.context, self.find_process())
             await remove_statement_channel(session)
@@ -273,6 +277,7 @@ class MysqlEngine(Engine):
                     limiter,
                     CommitHistogramReader(await open_serial_session()),
                     self._process,
+                    self.suspect_file,
                 ),
                 reader_drain=ReaderDrain(),
                 batch_runner=BatchRunner(self.context, self._batch_schedule),
@@ -390,6 +395,7 @@ class MysqlEngine(Engine):
             lacks_syscall_guard=not self._process.guard.is_current(self._find_pid()),
             commit_histogram=commit_reader.histogram,
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
+            nondeterministic_tables=connection.maintenance.dependent_tables.tables,
             omitted_data_error=connection.maintenance.omitted_data.error,
         )
 

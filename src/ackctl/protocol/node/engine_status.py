@@ -48,7 +48,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     may_commit_read_only: bool = False
     """On a read-only primary: its clients use transactions that only a closed gate keeps from committing."""
     has_unexamined_log: bool = False
-    """On a read-only primary: `held_set` can still gain the mark of rows that differ on the replicas."""
+    """On a read-only server without a source: `applied_set` can still add a suspect table."""
+    nondeterministic_tables: frozenset[str] = frozenset()
     own_branch_count: int = 0
     """On a replica: the prepared XA branches from its time as a primary, which any client can commit."""
     replica_commit_set: GtidSet = EMPTY_GTID_SET

@@ -13,14 +13,14 @@ from ackctl.config.spec import EngineSettings, MysqlSettings
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.accounts.administrator import AdministratorAccounts, permit_trigger_creation
 from ackctl.engines.mysql.accounts.password_rotation import PasswordUpdater
+from ackctl.engines.mysql.checks.dependent_tables import DependentTableScan
 from ackctl.engines.mysql.checks.effective_settings import SettingsReader
 from ackctl.engines.mysql.checks.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.checks.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.checks.periodic import PeriodicTask
 from ackctl.engines.mysql.checks.redo_log import ensure_redo_log
-from ackctl.engines.mysql.checks.renumbered_rows import RenumberingCheck, read_alter_count
 from ackctl.engines.mysql.checks.tablespaces import TablespaceCheck
-from ackctl.engines.mysql.checks.time_zone_columns import list_time_zone_warnings
+from ackctl.engines.mysql.checks.unguarded_numbering import UnguardedNumberingCheck
 from ackctl.engines.mysql.checks.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import donor
@@ -40,6 +40,7 @@ from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.upgrade import read_program_version
+from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.node.engine_status import EngineStatus, EngineWarning
 from ackctl.protocol.observation import SettingsReport
 
@@ -69,6 +70,7 @@ class Maintenance:
         limiter: ConnectionLimiter,
         commit_reader: CommitHistogramReader,
         process: ServerProcess,
+        suspect_file: SuspectFile,
     ) -> None:
         self._context = context
         self._connector = connector
@@ -81,7 +83,9 @@ class Maintenance:
         self._program_identity: tuple[int, int] | None = None
         self._program_version = ""
         self._tasks: dict[str, PeriodicTask] = {}
-        self._renumbering_check: RenumberingCheck | None = None
+        self._numbering_check: UnguardedNumberingCheck | None = None
+        self._suspect_file = suspect_file
+        self.dependent_tables = DependentTableScan()
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
@@ -113,10 +117,15 @@ class Maintenance:
             await self._filter_error_log()
         # A scan of all columns can take seconds, and a change of the role waits for `_session`.
         dictionary = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
-        # A failover loses rows if it precedes the mark of a renumbering, so no other task may delay that.
-        renumbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
-        self._renumbering_check = RenumberingCheck(self._context, renumbering)
-        await self._renumbering_check.examine_previous_run()
+        # A promotion waits for this check, so no other task may delay it.
+        numbering = SerialSession(self._connector, await self._connector.open_session(ADMIN_USER))
+        server = self._process.find_process()
+        self._numbering_check = UnguardedNumberingCheck(
+            self._context,
+            numbering,
+            self._suspect_file,
+            lambda: self._process.guard.is_current(server.pid if server else None),
+        )
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
             for kind, run_once in (
@@ -128,7 +137,7 @@ class Maintenance:
                 ("buffer_pool_load", self.buffer_pool.reconcile_throttle),
                 ("backlog_tuning", self.backlog_tuner.reconcile_settings),
                 ("foreign_keys", ForeignKeyCheck(self._session).list_warnings),
-                ("renumbered_rows", self._renumbering_check.examine_log),
+                ("renumbered_rows", self._numbering_check.examine_log),
                 ("unmanaged_copy", self._find_copies),
                 ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
                 ("accounts", lambda: accounts.reconcile_accounts(dictionary)),
@@ -144,7 +153,7 @@ class Maintenance:
             "omitted_data", self.omitted_data.list_warnings, is_scan=True
         )
         self._tasks["time_zone"] = PeriodicTask(
-            "time_zone", lambda: list_time_zone_warnings(dictionary), is_scan=True
+            "time_zone", lambda: self.dependent_tables.list_warnings(dictionary), is_scan=True
         )
         self._tasks["tablespace"] = PeriodicTask("tablespace", self.tablespaces.update_error, is_scan=True)
         if load_imported_server(self._context.runtime_directory):
@@ -171,19 +180,19 @@ class Maintenance:
         self, session: Session, read_status: Callable[[], Awaitable[EngineStatus]]
     ) -> EngineStatus:
         """Set `has_unexamined_log`. Unless an ALTER TABLE is new, that needs no scan."""
-        if (check := self._renumbering_check) is None:
+        if (check := self._numbering_check) is None:
             return await read_status()
-        # A mark can follow the read of the GTID sets, so the progress is taken first.
-        progress, status = check.get_progress(), await read_status()
-        if not status.is_read_only:
-            check.report_writable()
-        elif not progress.is_complete and await read_alter_count(session) != progress.alter_count:
+        status = await read_status()
+        is_final = status.is_read_only and not status.is_source_connected
+        if is_final and await check.has_unexamined_log(
+            session, status.incarnation, is_primary=status.ack_count is not None
+        ):
             self._tasks["renumbered_rows"].wake_up()
             return msgspec.structs.replace(status, has_unexamined_log=True)
         return status
 
     def cancel_tasks(self) -> None:
-        self._renumbering_check = None
+        self._numbering_check = None
         self.events.cancel_recording()
         for task in self._tasks.values():
             task.cancel()

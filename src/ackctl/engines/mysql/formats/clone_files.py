@@ -4,6 +4,8 @@ import os
 import re
 from pathlib import Path
 
+RECIPIENT_MARKER_NAME = ".recipient"
+"""Exists from the initialization for a clone until the first start on the cloned data."""
 _CLONED_FILE_SUFFIX = ".#clone"
 """A recipient adds it to the files that it already has, and renames them at its next start."""
 _PAGE_FILE_PATTERN = re.compile(r".*\.ib[du]|ibdata\d+|undo_\d+")

@@ -1,21 +1,26 @@
-"""Splits a statement of the binary log into tokens by the rules of MySQL's lexer."""
+"""Splits a statement into tokens by the rules of MySQL's lexer."""
 
 import re
 from collections.abc import Sequence
+from itertools import groupby
+from typing import TypeAlias
 
+Node: TypeAlias = "str | list[Node]"
+"""A token, or the content of a pair of parentheses."""
 COMMENT = r"/\*.*?(?:\*/|\Z)|(?:\#|--(?![^\x00-\x20\x7f]))[^\n]*+"
 """Needs re.DOTALL. `--` begins a comment before a space or a control character, which can be its newline."""
 UNQUOTED_NAME = r"(?:[\w$]|[^\x00-\x7f])++"
 QUOTED_NAME = r"`(?:[^`]|``)*+`"
 
-_ANSI_QUOTES, _NO_BACKSLASH_ESCAPES = 1 << 2, 1 << 20
+ANSI_QUOTES, NO_BACKSLASH_ESCAPES = 1 << 2, 1 << 20
 _STRING_TOKEN = "''"
+_OPEN_COMMENT = r"(?s)/\*.*(?<!\*/)"
 
 
 def _compile_token_pattern(sql_mode: int) -> re.Pattern[str]:
-    escape = "" if sql_mode & _NO_BACKSLASH_ESCAPES else r"\\.|"
+    escape = "" if sql_mode & NO_BACKSLASH_ESCAPES else r"\\.|"
     double_quoted = (
-        r'(?P<name>"(?:[^"]|"")*+")' if sql_mode & _ANSI_QUOTES else rf'(?P<text>"(?:{escape}[^"])*+")'
+        r'(?P<name>"(?:[^"]|"")*+")' if sql_mode & ANSI_QUOTES else rf'(?P<text>"(?:{escape}[^"])*+")'
     )
     return re.compile(
         rf"(?P<version>/\*!(?:[0-9]{{5,6}})?)|(?P<comment>{COMMENT})|(?P<string>'(?:{escape}[^'])*+')"
@@ -44,32 +49,36 @@ def split_tokens(statement: str, sql_mode: int = 0) -> list[str]:
     return tokens
 
 
+def is_cut_off(statement: str, sql_mode: int = 0) -> bool:
+    """Return whether `statement` ends within a comment, a string or a quoted name."""
+    return any(
+        match[0] in ("'", '"', "`")
+        or (match.lastgroup == "comment" and re.fullmatch(_OPEN_COMMENT, match[0]))
+        for match in _compile_token_pattern(sql_mode).finditer(statement)
+    )
+
+
 def unquote_name(token: str) -> str:
     return token[1:-1].replace("``", "`") if token.startswith("`") else token
 
 
-def split_list(tokens: Sequence[str]) -> list[list[str]]:
-    """Split at each comma outside parentheses. An unmatched closing parenthesis ends the list."""
-    items: list[list[str]] = [[]]
-    depth = 0
+def nest_tokens(tokens: Sequence[str]) -> list[Node]:
+    """Replace each pair of parentheses with a list of its content."""
+    groups: list[list[Node]] = [[]]
     for token in tokens:
-        if (depth := depth + (token == "(") - (token == ")")) < 0:
-            break
-        if token == "," and depth == 0:
-            items.append([])
-        else:
-            items[-1].append(token)
-    return items
+        if token == "(":
+            group: list[Node] = []
+            groups[-1].append(group)
+            groups.append(group)
+        elif token != ")":
+            groups[-1].append(token)
+        elif len(groups) > 1:
+            groups.pop()
+    return groups[0]
 
 
-def omit_parentheses(tokens: Sequence[str]) -> list[str]:
-    """Omit their content too."""
-    depth, outer_tokens = 0, []
-    for token in tokens:
-        depth += token == "("
-        outer_tokens += [] if depth else [token]
-        depth -= token == ")"
-    return outer_tokens
+def split_list(nodes: Sequence[Node], delimiters: Sequence[str] = (",",)) -> list[list[Node]]:
+    return [list(item) for is_delimiter, item in groupby(nodes, delimiters.__contains__) if not is_delimiter]
 
 
 def quote_name(name: str) -> str:

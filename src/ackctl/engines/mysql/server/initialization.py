@@ -12,15 +12,13 @@ from ackctl.config.mysql_options import normalize_option_name
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.configuration import files
-from ackctl.engines.mysql.formats.clone_files import has_complete_clone
+from ackctl.engines.mysql.formats.clone_files import RECIPIENT_MARKER_NAME, has_complete_clone
 from ackctl.engines.mysql.server.log_directories import create_log_directories
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.transport.files import sync_directory
 
 INCOMPLETE_MARKER_NAME = ".initializing"
 """`mysqld --initialize` accepts a data directory that contains only dot files."""
-RECIPIENT_MARKER_NAME = ".recipient"
-"""Exists from the initialization for a clone until the first start on the cloned data."""
 
 _RECIPIENT_OPTION_PATTERN = re.compile(
     "(loose_)?((skip|disable|enable)_)?("

@@ -18,6 +18,8 @@ from ackctl.engines.mysql.configuration.imported import ImportedServer, load_imp
 from ackctl.transport.files import sync_directory
 
 FSTAB_PATH = Path("/etc/fstab")
+PAGE_DIRECTORY_OPTIONS = ("innodb_data_home_dir", "innodb_doublewrite_dir", "innodb_undo_directory")
+"""Only an imported server can have these."""
 
 
 def _find_missing_mount(directory: Path) -> str | None:
@@ -76,12 +78,27 @@ def create_log_directories(context: InstanceContext) -> None:
     log_volumes.write_stamps(context, layout)
 
 
-def record_imported_directories(context: InstanceContext, server: ImportedServer) -> None:
-    """Call while the server answers, which shows that its logs match its data."""
+def find_imported_paths(context: InstanceContext, server: ImportedServer) -> dict[str, str]:
+    """Return the paths of its logs and InnoDB's own files that are outside the data directory, by option."""
     data_directory, paths = context.data_directory.resolve(), {}
-    for name in DEFAULT_LOG_PATHS.keys() & server.options.keys():
+    for name in server.options.keys() & {*DEFAULT_LOG_PATHS, *PAGE_DIRECTORY_OPTIONS}:
         if not (path := (data_directory / server.options[name]).resolve()).is_relative_to(data_directory):
             paths[name] = str(path)
+    return paths
+
+
+def has_separate_page_files(context: InstanceContext) -> bool:
+    """Return whether the redo log, or another of InnoDB's own files, is outside the data directory."""
+    if server := load_imported_server(context.runtime_directory):
+        return (
+            not find_imported_paths(context, server).keys().isdisjoint((REDO_OPTION, *PAGE_DIRECTORY_OPTIONS))
+        )
+    return os.path.isabs(log_volumes.load_layout(context.runtime_directory).redo_directory)
+
+
+def record_imported_directories(context: InstanceContext, server: ImportedServer) -> None:
+    """Call while the server answers, which shows that its logs match its data."""
+    paths = find_imported_paths(context, server)
     if paths and not log_volumes.get_layout_path(context.runtime_directory).exists():
         layout = _create_layout(paths)
         log_volumes.write_stamps(context, layout)
@@ -104,4 +121,5 @@ def _create_layout(paths: dict[str, str]) -> LogLayout:
         log_base=paths.get("log_bin", ""),
         relay_log_base=paths.get("relay_log", ""),
         redo_directory=paths.get(REDO_OPTION, ""),
+        page_directories=tuple(paths[name] for name in PAGE_DIRECTORY_OPTIONS if name in paths),
     )

@@ -28,11 +28,13 @@ from ackctl.engines.mysql.connection.sessions import SOCKET_NAME, StatementError
 from ackctl.engines.mysql.server import guard_command
 from ackctl.engines.mysql.server.guard_client import GuardClient
 from ackctl.engines.mysql.server.guard_monitor import GuardMonitor
+from ackctl.engines.mysql.server.stored_gtids import StoredGtidCheck
 from ackctl.engines.mysql.server.upgrade import RecoveryRun, find_plugin_directory, prepare_recovery_run
 from ackctl.engines.page_cache import is_range_readable
 from ackctl.engines.process_exit import has_process_exited
 from ackctl.engines.process_identity import read_start_time
 from ackctl.engines.process_work import ProcessWorkMeter
+from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.instance.activity import ActivitySample
 
 PID_FILE_NAME = "mysqld.pid"
@@ -77,6 +79,7 @@ class ServerProcess:
         )
         self.guard = GuardClient(self._directory)
         self.guard_monitor = GuardMonitor(context, self.find_process)
+        self.gtid_check = StoredGtidCheck(context)
         self._has_logged_shutdown = self._has_completed_shutdown = self._has_aborted = False
         self._is_ready = False
         self._storage_error: str | None = None
@@ -149,11 +152,21 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
-    async def prepare_recovery_run(self) -> RecoveryRun | None:
+    async def prepare_recovery_run(self, suspect_file: SuspectFile) -> RecoveryRun | None:
         was_shut_down = self._read_shutdown_flag() and self._has_completed_shutdown and not self._has_aborted
-        return await asyncio.to_thread(
-            prepare_recovery_run, self._context, self.find_program(), was_shut_down=was_shut_down
-        )
+        return await asyncio.to_thread(self._select_recovery_run, suspect_file, was_shut_down=was_shut_down)
+
+    def _select_recovery_run(self, suspect_file: SuspectFile, *, was_shut_down: bool) -> RecoveryRun | None:
+        """The check of the GTIDs precedes the recovery for an upgrade, and needs that recovery's program."""
+        if not was_shut_down:
+            self.gtid_check.begin_check(suspect_file)
+        # The shutdown that ends a run of the check can interrupt a rollback.
+        was_shut_down = was_shut_down and not self.gtid_check.is_run_pending()
+        run = prepare_recovery_run(self._context, self.find_program(), was_shut_down=was_shut_down)
+        if not (arguments := self.gtid_check.prepare_run()):
+            return run
+        run = run or RecoveryRun(self.find_program(), ())
+        return RecoveryRun(run.program, (*run.arguments, *arguments))
 
     def has_stop_request(self) -> bool:
         # A failed start signals itself too, and the scan of the log permits that shutdown.

@@ -3,8 +3,12 @@
 from ackctl.engines.mysql.syscall_guard.calls import CreationHook
 from ackctl.engines.mysql.syscall_guard.log_rotation import LogRotationHook
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
+from ackctl.engines.mysql.syscall_guard.table_files import TableFileHook
 
 
 def create_statement_hooks(server: GuardedServer) -> tuple[CreationHook, ...]:
     """These run from the end of the start until a release or a shutdown."""
-    return (LogRotationHook(server),)
+    return (
+        TableFileHook(server),
+        LogRotationHook(server),
+    )

@@ -9,6 +9,7 @@ from ackctl.config.mysql_options import (
     TLS_OPTION_NAMES,
 )
 from ackctl.engines.mysql.accounts.privileges import BYPASS_PRIVILEGES, GRANT_TABLE_ACCESS
+from ackctl.engines.mysql.checks.dependent_tables import describe_dependent_tables
 from ackctl.engines.mysql.checks.effective_settings import select_visible_values
 from ackctl.engines.mysql.connection.credentials import SUPERUSER
 from ackctl.engines.mysql.takeover import options
@@ -195,6 +196,8 @@ def check_primary(host: str, facts: ServerFacts) -> Iterator[Finding]:
     elif lacks_ackers(facts):
         message = "too few replicas ack, so commits can succeed without acks until the replicas are moved"
         yield Finding("corrected", "semi_sync", host, message)
+    if facts.dependent_tables:
+        yield Finding("blocker", "generated_column", host, describe_dependent_tables(facts.dependent_tables))
     if facts.variables["read_only"] == "ON":
         yield Finding("blocker", "read_only", host, "the primary has read_only=ON; make it writable")
     for channel in facts.channels:

@@ -14,6 +14,7 @@ from cryptography import x509
 from ackctl.config.mysql_options import normalize_option_name
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.accounts.privileges import GRANT_TABLE_ACCESS, read_grants
+from ackctl.engines.mysql.checks.dependent_tables import list_dependent_tables
 from ackctl.engines.mysql.checks.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
 from ackctl.engines.mysql.configuration.imported import Account, find_server_process
@@ -132,6 +133,7 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
         filters=(*(row["name"] for row in filters), *await _read_log_filters(session, variables)),
         option_plugins=tuple(row["name"] for row in plugins if row["name"] not in PLUGIN_LIBRARIES.values()),
         uncloned_tables=tuple(row["name"] for row in tables),
+        dependent_tables=tuple(await list_dependent_tables(session)),
         x_session_count=sum(int(row["Value"]) for row in await session.execute(_X_SESSION_QUERY)),
         host_problems=tuple(_find_host_problems(process, variables, command_line, option_files, bind_host)),
         applier_accounts=tuple(row["name"] for row in applier_accounts),

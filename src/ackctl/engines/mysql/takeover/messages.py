@@ -57,6 +57,8 @@ class ServerFacts(Struct, frozen=True, kw_only=True):
     applier_accounts: tuple[str, ...] = ()
     """The PRIVILEGE_CHECKS_USER of each channel that has one."""
     has_native_password: bool = False
+    dependent_tables: tuple[str, ...] = ()
+    """They store or check a value that depends on the session."""
     option_lines: tuple[tuple[str, str], ...] = ()
     """The names and values in the option files and on the command line, in order, except secrets."""
 

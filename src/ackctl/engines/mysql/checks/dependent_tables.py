@@ -1,0 +1,45 @@
+"""Finds the existing tables that store or check a value which depends on the session."""
+
+import asyncio
+from collections.abc import Sequence
+
+from ackctl.engines.mysql.checks.foreign_keys import MAX_NAMED_TABLE_COUNT
+from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.formats.session_dependence import find_dependent_parts
+from ackctl.engines.mysql.formats.table_definitions import build_definitions, list_definition_queries
+
+
+async def list_dependent_tables(session: Session) -> list[str]:
+    """Return each as `SCHEMA.TABLE`."""
+    results = [await session.execute(query) for query, _ in list_definition_queries()]
+
+    def select_names() -> list[str]:
+        tables = build_definitions([[row.values() for row in rows] for rows in results])
+        return sorted(".".join(name) for name, table in tables.items() if find_dependent_parts(table))
+
+    return await asyncio.to_thread(select_names)
+
+
+def describe_dependent_tables(names: Sequence[str]) -> str:
+    tables = ", ".join(names[:MAX_NAMED_TABLE_COUNT])
+    if len(names) > MAX_NAMED_TABLE_COUNT:
+        tables += f" and {len(names) - MAX_NAMED_TABLE_COUNT} more tables"
+    return (
+        f"generated values or CHECK constraints in {tables} depend on the time zone or on the precision of a "
+        "division, so copies can differ or stop applying if a session sets time_zone or "
+        "div_precision_increment; use ordinary columns, and drop those constraints"
+    )
+
+
+class DependentTableScan:
+    def __init__(self) -> None:
+        self.tables: frozenset[str] = frozenset()
+        """As of the last scan in which the server was writable."""
+
+    async def list_warnings(self, serial_session: SerialSession) -> list[str]:
+        async with serial_session.acquire() as session:
+            if await session.read_value("SELECT @@global.read_only"):
+                return []
+            names = await list_dependent_tables(session)
+        self.tables = frozenset(names)
+        return [describe_dependent_tables(names)] if names else []

@@ -1,0 +1,220 @@
+"""Suspects each table whose rows an ALTER TABLE may have numbered without the guard's examination.
+
+The guard examines a statement when it creates the table's file. A table in a shared tablespace has none,
+and an adopted server has no guard before its first restart. A replica runs this check too, because the
+primary can be lost before its report.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.checks.logged_statements import iterate_statements, may_have_alteration
+from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session
+from ackctl.engines.mysql.formats.log_files import get_header_size, open_log
+from ackctl.engines.mysql.formats.row_numbering import may_number_rows
+from ackctl.engines.mysql.formats.table_statements import parse_table_statement
+from ackctl.engines.page_cache import read_polled_file
+from ackctl.engines.suspect_file import SuspectFile
+from ackctl.transport.files import write_private_file
+
+FILE_NAME = "examined-log-position"
+
+_STORE_INTERVAL = 16 * 1024**2
+"""Bytes of log after which the position is stored again, which shortens the scan after a crash."""
+_REASON = (
+    "an ALTER TABLE that the guard could not examine may have numbered its rows differently on each server"
+)
+_SERVER_QUERY = """
+    SELECT @@server_uuid AS server_uuid, @@log_bin_index AS index_path,
+        @@global.binlog_checksum != 'NONE' AS has_checksums, @@lower_case_table_names AS has_lowercase_names
+"""
+_TABLES_QUERY = """
+    SELECT CONCAT(table_schema, '.', table_name) AS name,
+        IF(INSTR(create_options, 'partitioned'), NULL, CONCAT(table_schema, '/', table_name)) AS tablespace
+    FROM information_schema.tables WHERE engine = 'InnoDB' AND table_schema NOT IN ('mysql', 'sys')
+    UNION ALL SELECT NULL, name COLLATE utf8mb3_bin FROM information_schema.innodb_tablespaces_brief
+"""
+"""One statement reads one snapshot of both. Each partition has its own file."""
+_IS_ALTER_THREAD = """id != CONNECTION_ID() AND (UPPER(info) LIKE '%ALTER%TABLE%'
+    OR (user = 'system user' AND (LENGTH(info) > 60000 OR (info LIKE '%/*%' AND info NOT LIKE '%*/%'))))"""
+"""The process list can end an applier's statement within a comment that precedes its keywords."""
+
+
+class _Position(msgspec.Struct, frozen=True):
+    server_uuid: str
+    alter_count: int
+    """Com_alter_table, which counts a statement at its start."""
+    log_name: str
+    offset: int
+    alter_threads: frozenset[int] = frozenset()
+    """Their counted statements may be logged after `offset`."""
+    is_guarded: bool = False
+
+
+@dataclass
+class _Scan:
+    tables: set[str] = field(default_factory=set)
+    """Those of the statements that can number rows."""
+    relocated_tables: set[str] = field(default_factory=set)
+    """Those that a later statement may have moved out of a shared tablespace."""
+    has_moved_rows: bool = False
+    """The rows of `tables` can be in other tables now."""
+    is_complete: bool = True
+
+    def add_statement(self, tokens: list[str], schema: str, *, has_lowercase_names: bool) -> None:
+        statement = parse_table_statement(tokens, schema)
+        if statement is None or statement.is_creation:
+            self.has_moved_rows |= bool(self.tables) and "".join(tokens[:1]).lower() == "rename"
+            return
+        name = ".".join(statement.table_name)
+        name = name.lower() if has_lowercase_names else name
+        if "tablespace" in statement.nodes and (name in self.tables or self.has_moved_rows):
+            self.relocated_tables.add(name)
+        if may_number_rows(statement):
+            self.tables.add(name)
+        self.has_moved_rows |= bool(self.tables) and statement.moves_rows
+
+
+async def _read_alter_count(session: Session) -> int:
+    (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
+    return int(counter["Value"])
+
+
+async def _list_alter_threads(session: Session) -> frozenset[int]:
+    return frozenset(await session.list_statement_threads(_IS_ALTER_THREAD, ["alter_table"]))
+
+
+async def _read_tables(session: Session) -> dict[str, bool]:
+    """Return for each table whether it is in a shared tablespace."""
+    rows = await session.execute(_TABLES_QUERY)
+    tablespaces = {None, *(row["tablespace"] for row in rows if row["name"] is None)}
+    return {row["name"]: row["tablespace"] not in tablespaces for row in rows if row["name"]}
+
+
+def _select_suspects(
+    scan: _Scan, tables: dict[str, bool], shared_tables: set[str] | None
+) -> list[str | None]:
+    """`shared_tables` are the tables that the guard has not covered, or None without a guard."""
+    if scan.is_complete and not scan.has_moved_rows and scan.tables <= tables.keys():
+        return [*sorted(scan.tables if shared_tables is None else scan.tables & shared_tables)]
+    return [None] if shared_tables is None else [*sorted(shared_tables & tables.keys())]
+
+
+def _get_log_number(name: str) -> int:
+    return int(name.rpartition(".")[2])
+
+
+def _list_logs(index_path: Path) -> list[Path]:
+    return [index_path.parent / line for line in read_polled_file(index_path).decode().splitlines()]
+
+
+class UnguardedNumberingCheck:
+    """Reads the binary log only around an ALTER TABLE. Its position outlives the agent and the server."""
+
+    def __init__(
+        self,
+        context: InstanceContext,
+        session: SerialSession,
+        suspect_file: SuspectFile,
+        is_guarded: Callable[[], bool],
+    ) -> None:
+        self._keyring_path = context.keyring_path
+        self._path = context.runtime_directory / FILE_NAME
+        self._session = session
+        self._suspect_file = suspect_file
+        self._is_guarded = is_guarded
+        self._has_failed = False
+        self._position: _Position | None = None
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            self._position = msgspec.json.decode(self._path.read_bytes(), type=_Position)
+
+    async def has_unexamined_log(self, session: Session, server_uuid: str, *, is_primary: bool) -> bool:
+        """Return whether a GTID set that was read before this call can have an unexamined ALTER TABLE.
+
+        An ALTER TABLE that a replica is still applying does not count, because that can take hours.
+        """
+        position = self._position
+        if position is None or self._has_failed:
+            return False
+        if position.server_uuid != server_uuid:
+            position = replace(position, alter_count=0, alter_threads=frozenset())
+        if await _read_alter_count(session) != position.alter_count:
+            return True
+        threads = position.alter_threads
+        return bool(threads) and (is_primary or await _list_alter_threads(session) != threads)
+
+    async def examine_log(self) -> list[str]:
+        """There are no warnings to return."""
+        try:
+            await self._advance_position()
+        except (EngineError, OSError):
+            self._has_failed = True
+            raise
+        self._has_failed = False
+        return []
+
+    async def _advance_position(self) -> None:
+        async with self._session.acquire() as session:
+            (server,) = await session.execute(_SERVER_QUERY)
+            last_path = _list_logs(Path(server["index_path"]))[-1]
+            offset = last_path.stat().st_size - get_header_size(last_path)
+            alter_count = await _read_alter_count(session)
+            position = _Position(
+                server["server_uuid"], alter_count, last_path.name, offset, is_guarded=self._is_guarded()
+            )
+            previous = self._position or position
+            is_counted = previous.server_uuid == position.server_uuid and previous.alter_count == alter_count
+            needs_scan = bool(previous.alter_threads) or not is_counted
+            if alter_count and (needs_scan or self._position is None):
+                position = replace(position, alter_threads=await _list_alter_threads(session))
+        if needs_scan:
+            await self._report_suspects(previous, position, server)
+        is_store_due = offset // _STORE_INTERVAL != previous.offset // _STORE_INTERVAL
+        if is_store_due or replace(position, offset=previous.offset) != self._position:
+            await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
+        self._position = position
+
+    async def _report_suspects(self, previous: _Position, position: _Position, server: Row) -> None:
+        scan = await asyncio.to_thread(self._scan_logs, previous, server)
+        # A log whose key is on a key server is never readable, so a restart alone must suspect nothing.
+        has_ended_alteration = not previous.alter_threads <= position.alter_threads or (
+            previous.server_uuid == position.server_uuid
+            and position.alter_count - previous.alter_count
+            > len(position.alter_threads - previous.alter_threads)
+        )
+        if not (scan.tables or (has_ended_alteration and not scan.is_complete)):
+            return
+        async with self._session.acquire() as session:
+            tables = await _read_tables(session)
+        shared_tables = {name for name, is_shared in tables.items() if is_shared} | scan.relocated_tables
+        is_guarded = previous.is_guarded and position.is_guarded
+        for table in _select_suspects(scan, tables, shared_tables if is_guarded else None):
+            await asyncio.to_thread(self._suspect_file.add_suspect, table, _REASON, blocks_promotion=True)
+
+    def _scan_logs(self, start: _Position, server: Row) -> _Scan:
+        start_number, scan = _get_log_number(start.log_name), _Scan()
+        paths = _list_logs(Path(server["index_path"]))
+        scan.is_complete = _get_log_number(paths[0].name) <= start_number
+        for path in paths:
+            if (log_number := _get_log_number(path.name)) < start_number:
+                continue
+            offset = start.offset if log_number == start_number else 0
+            try:
+                with open_log(path, self._keyring_path) as log:
+                    if scan.tables or may_have_alteration(log, offset):
+                        for tokens, schema in iterate_statements(
+                            log, offset, has_checksums=server["has_checksums"]
+                        ):
+                            scan.add_statement(
+                                tokens, schema, has_lowercase_names=server["has_lowercase_names"]
+                            )
+            except (EngineError, FileNotFoundError):
+                scan.is_complete = False
+        return scan

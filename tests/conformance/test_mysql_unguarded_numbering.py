@@ -1,0 +1,184 @@
+"""An ALTER TABLE that the guard has not examined makes its table suspect, on the primary and on replicas."""
+
+import asyncio
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.checks import unguarded_numbering
+from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.suspect_file import SuspectFile
+from tests.support import migrations
+from tests.support.engine_cluster import get_result, wait_until
+from tests.support.migrations import ADD, ALTER, SCHEMA
+
+pytestmark = pytest.mark.mysql
+
+SHARED_TABLE = (
+    "CREATE TABLE app.{0} (amount INT) TABLESPACE innodb_system; INSERT INTO app.{0} VALUES (1), (2)"
+)
+NUMBERING = f"ALTER TABLE app.shared {ADD}"
+
+
+@pytest.fixture(autouse=True)
+def disable_periodic_checks(monkeypatch):
+    """Each task runs once, and then only if it is woken up."""
+    monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 3600)
+
+
+@pytest.fixture
+def disable_guard(monkeypatch):
+    spawn = ServerProcess.spawn
+    monkeypatch.setattr(
+        ServerProcess,
+        "spawn",
+        lambda *arguments, **options: spawn(*arguments, **options | {"is_guarded": False}),
+    )
+
+
+async def wait_for_first_check(server):
+    async def has_position():
+        return server.engine._connection.maintenance._numbering_check._position
+
+    await wait_until(has_position)
+
+
+async def start_cluster(cluster, replica_count=0):
+    primary, *replicas = await cluster.start_members(replica_count, ack_count=None)
+    for server in (primary, *replicas):
+        await wait_for_first_check(server)
+    for replica in replicas:
+        await replica.attach_to(primary)
+    await primary.execute_as_root(SHARED_TABLE.format("shared"))
+    return primary, *replicas
+
+
+async def read_final_suspects(server):
+    """Return the tables that a new agent would report."""
+    await server.engine.set_read_only(is_read_only=True)
+    await server.wait_for_status(lambda status: not status.has_unexamined_log)
+    suspects = SuspectFile(server.context.runtime_directory).suspects
+    assert suspects == server.engine.suspect_file.suspects
+    assert all(suspect.blocks_promotion for suspect in suspects)
+    return [suspect.table for suspect in suspects]
+
+
+async def list_new_suspects(server, statements):
+    """Return the tables that become suspect if no check runs between `statements`."""
+    server.engine.suspect_file.suspects = ()
+    await server.execute_as_root(statements)
+    await server.engine.set_read_only(is_read_only=True)
+    await server.wait_for_status(lambda status: not status.has_unexamined_log)
+    await server.engine.set_read_only(is_read_only=False)
+    return [suspect.table for suspect in server.engine.suspect_file.suspects]
+
+
+@pytest.mark.usefixtures("disable_guard")
+async def test_each_numbering_without_a_guard_is_suspected(series_cluster):
+    (primary,) = await start_cluster(series_cluster)
+    missed = [
+        migration[-200:]
+        for migration in migrations.NUMBERING_MIGRATIONS
+        if not await list_new_suspects(primary, f"{SCHEMA}; {migration}")
+    ]
+    assert missed == []
+    cases = {
+        f"{ALTER} {ADD}": ["test.keyless"],
+        f"{ALTER} {ADD}; DROP TABLE keyless": [None],
+        f"{ALTER} {ADD}; RENAME TABLE keyless TO other, t TO keyless": [None],
+        f"{ALTER} ADD note INT, ADD KEY (note); {ALTER} MODIFY note BIGINT; RENAME TABLE keyless TO u": [],
+    }
+    assert {case: await list_new_suspects(primary, f"{SCHEMA}; {case}") for case in cases} == cases
+
+
+async def test_only_tables_in_a_shared_tablespace_are_suspected_under_the_guard(series_cluster):
+    (primary,) = await start_cluster(series_cluster)
+    set_up = (
+        f"DROP DATABASE app; CREATE DATABASE app; USE app; {SHARED_TABLE.format('shared')}; "
+        f"{SHARED_TABLE.format('spare')}; CREATE TABLE `own-é` (id INT PRIMARY KEY)"
+    )
+    cases = {
+        NUMBERING: ["app.shared"],
+        f"LOCK TABLES shared WRITE; {NUMBERING}": ["app.shared"],
+        f"{NUMBERING}; ALTER TABLE shared TABLESPACE innodb_file_per_table": ["app.shared"],
+        f"{NUMBERING}; RENAME TABLE shared TO other, `own-é` TO shared": ["app.other", "app.spare"],
+        f"{NUMBERING}, RENAME TO other": ["app.other", "app.spare"],
+        f"{NUMBERING}; FLUSH LOCAL BINARY LOGS; DROP TABLE shared, spare": [],
+        "ALTER TABLE `own-é` ADD number SERIAL": [],
+        "ALTER TABLE shared ADD note INT": [],
+    }
+    assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
+
+
+@pytest.mark.parametrize("interruption", ["reconnection", "crash"])
+async def test_numbering_is_suspected_after_an_interruption(mysql_cluster, interruption):
+    (primary,) = await start_cluster(mysql_cluster)
+    await primary.execute_as_root(f"{NUMBERING}; FLUSH LOCAL BINARY LOGS")
+    await (primary.restart_process() if interruption == "crash" else primary.engine.connect())
+    await primary.wait_for_status(lambda _: primary.engine.suspect_file.suspects)
+    assert await read_final_suspects(primary) == ["app.shared"]
+
+
+async def test_fenced_replica_suspects_a_numbering_that_its_lost_primary_has_not_reported(series_cluster):
+    primary, replica = await start_cluster(series_cluster, 1)
+    await primary.execute_as_root(NUMBERING)
+    await replica.wait_until_applied(primary)
+    await primary.engine.stop()
+    await replica.detach()
+    assert await read_final_suspects(replica) == ["app.shared"]
+
+
+async def test_running_alter_table_delays_no_fence_and_is_examined_at_its_end(series_cluster):
+    primary, replica = await start_cluster(series_cluster, 1)
+    await replica.wait_until_applied(primary)
+    async with replica.open_root_session() as reader:
+        await reader.execute("BEGIN; SELECT * FROM app.shared")
+        await primary.execute_as_root(f"/* {'a' * 70000} */ {NUMBERING}")
+        await wait_until(lambda: reader.list_threads("state = 'Waiting for table metadata lock'"))
+        await replica.detach()
+        assert await read_final_suspects(replica) == []
+    await replica.wait_until_applied(primary)
+    assert await read_final_suspects(replica) == ["app.shared"]
+
+
+async def test_alter_table_whose_comment_hides_its_keywords_is_awaited(series_cluster):
+    (primary,) = await start_cluster(series_cluster)
+    check = primary.engine._connection.maintenance._numbering_check
+    for index, comment in enumerate(["/* 😀\0 */", f"/* {'a' * 70000} */"]):
+        async with primary.open_root_session() as reader:
+            await reader.execute(
+                f"SET sql_log_bin = ON; {SHARED_TABLE.format(f't{index}')}; BEGIN; TABLE app.t{index}"
+            )
+            alteration = primary.start_task(
+                primary.execute_as_root(f"{comment} ALTER TABLE app.t{index} {ADD}")
+            )
+            await wait_until(lambda: reader.list_threads("state = 'Waiting for table metadata lock'"))
+            await check.examine_log()
+        await get_result(alteration)
+    assert await read_final_suspects(primary) == ["app.t0", "app.t1"]
+
+
+async def test_unreadable_or_purged_log_suspects_each_shared_table(mysql_cluster, monkeypatch):
+    def fail_opening(*_):
+        raise EngineError("the key of the log is unavailable")
+
+    (primary,) = await start_cluster(mysql_cluster)
+    purge = "FLUSH LOCAL BINARY LOGS; PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY"
+    assert await list_new_suspects(primary, f"{NUMBERING}; {purge}") == ["app.shared"]
+    monkeypatch.setattr(unguarded_numbering, "open_log", fail_opening)
+    assert await list_new_suspects(primary, "ALTER TABLE app.shared FORCE") == ["app.shared"]
+
+
+async def test_slow_scan_of_the_dictionary_delays_no_suspect(mysql_cluster, monkeypatch):
+    is_scanning = asyncio.Event()
+
+    async def scan_forever(_):
+        is_scanning.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 0.1)
+    monkeypatch.setattr("ackctl.engines.mysql.checks.dependent_tables.list_dependent_tables", scan_forever)
+    (primary,) = await start_cluster(mysql_cluster)
+    await get_result(is_scanning.wait())
+    await primary.execute_as_root(NUMBERING)
+    await primary.wait_for_status(lambda _: primary.engine.suspect_file.suspects)

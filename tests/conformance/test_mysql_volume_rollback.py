@@ -1,0 +1,140 @@
+"""After a crash, one volume of several returns to a snapshot that is newer than the last stamp."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import signal
+
+import psutil
+import pytest
+
+from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
+from ackctl.engines.log_volumes import find_volume_error, load_layout
+from ackctl.engines.mysql.server.process import ServerProcess
+from tests.support.engine_cluster import SMALL_FOOTPRINT_OPTIONS, wait_until
+
+pytestmark = pytest.mark.mysql
+
+STATEMENTS_WITHOUT_ROWS = """
+    ANALYZE TABLE app.t; FLUSH PRIVILEGES; FLUSH TABLES; DROP TABLE IF EXISTS app.absent;
+    CREATE TABLE IF NOT EXISTS app.t (id INT); CREATE DATABASE IF NOT EXISTS app;
+    DROP DATABASE IF EXISTS absent;
+    DROP USER IF EXISTS absent; DROP VIEW IF EXISTS app.absent; DROP PROCEDURE IF EXISTS app.absent;
+    DROP TRIGGER IF EXISTS app.absent; DROP EVENT IF EXISTS app.absent; ALTER TABLE app.t DISABLE KEYS;
+    ALTER TABLE app.t; CREATE USER IF NOT EXISTS app; REPAIR TABLE app.t;
+    USE app; GRANT USAGE ON *.* TO app; SET DEFAULT ROLE NONE TO app;
+    XA START 'empty'; XA END 'empty'; XA PREPARE 'empty'; XA COMMIT 'empty';
+    SET gtid_next = 'aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1'; BEGIN; COMMIT
+"""
+PREPARATION = "XA START '{0}'; INSERT INTO app.t VALUES (); XA END '{0}'; XA PREPARE '{0}'"
+
+
+async def start_server(cluster, **options):
+    server = cluster.create_instance(settings=MysqlSettings(SMALL_FOOTPRINT_OPTIONS | options))
+    await server.engine.initialize(is_first_copy=True)
+    await server.start_process()
+    await server.promote(None)
+    await server.execute_as_root("CREATE TABLE app.t (id SERIAL); INSERT INTO app.t VALUES ()")
+    return server
+
+
+async def take_snapshot(server, directory, snapshot):
+    async def is_stopped():
+        statuses = [psutil.Process(thread.id).status() for thread in server.engine.find_process().threads()]
+        return set(statuses) == {psutil.STATUS_STOPPED}
+
+    server.send_signal(signal.SIGSTOP)
+    await wait_until(is_stopped)
+    shutil.copytree(directory, snapshot)
+    server.send_signal(signal.SIGCONT)
+
+
+async def crash_and_restore(server, directory, snapshot):
+    await server.engine.stop()
+    shutil.rmtree(directory)
+    snapshot.rename(directory)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    ["INSERT INTO app.t VALUES (); FLUSH LOCAL BINARY LOGS", "DROP TABLE app.t", PREPARATION.format("x")],
+    ids=["insert", "ddl", "xa"],
+)
+async def test_data_that_lacks_one_logged_transaction_is_no_copy(series_cluster, tmp_path, statements):
+    server = await start_server(series_cluster, log_bin="../logs/binlog")
+    await take_snapshot(server, server.context.data_directory, tmp_path / "snapshot")
+    await server.execute_as_root(f"{statements}; DO 0")
+    await crash_and_restore(server, server.context.data_directory, tmp_path / "snapshot")
+    assert find_volume_error(server.context) is None
+    with pytest.raises(EngineError, match="InnoDB lacks logged transactions"):
+        await server.start_process()
+    assert "InnoDB lacks logged transactions" in find_volume_error(server.context)
+    assert not server.engine.has_data_files()
+
+
+async def test_server_with_an_older_log_claims_exactly_its_rows(mysql_cluster, tmp_path):
+    server = await start_server(mysql_cluster, log_bin="../logs/binlog")
+    (directory,) = load_layout(server.context.runtime_directory).directories
+    earlier_set = (await server.engine.read_status()).applied_set
+    await take_snapshot(server, directory, tmp_path / "snapshot")
+    await server.execute_as_root("; ".join(["INSERT INTO app.t VALUES ()"] * 5))
+    await crash_and_restore(server, directory, tmp_path / "snapshot")
+    await server.start_process()
+    status = await server.engine.read_status()
+    later_set = status.applied_set - earlier_set
+    assert await server.execute_as_root("SELECT COUNT(*) - 1 FROM app.t") == len(later_set) >= 4
+    assert later_set <= status.purged_set
+
+
+async def test_crash_without_a_rollback_keeps_the_copy_and_every_commit(series_cluster):
+    server = await start_server(series_cluster, log_bin="../logs/binlog", binlog_transaction_compression="ON")
+    committed_ids, branch_numbers = set(), itertools.count()
+
+    async def write_rows(uses_xa):
+        with contextlib.suppress(EngineError):
+            async with server.open_root_session() as session:
+                while True:
+                    statements = "INSERT INTO app.t VALUES ()"
+                    if uses_xa:
+                        statements = (PREPARATION + "; XA COMMIT '{0}'").format(next(branch_numbers))
+                    committed_ids.add(await session.read_value(f"{statements}; SELECT LAST_INSERT_ID()"))
+
+    async def count_commits():
+        return len(committed_ids)
+
+    await server.execute_as_root(STATEMENTS_WITHOUT_ROWS)
+    await server.restart_process()
+    await server.promote(None)
+    writers = [server.start_task(write_rows(uses_xa=index < 2)) for index in range(8)]
+    await wait_until(count_commits, lambda count: count > 1000)
+    await server.engine.stop()
+    await asyncio.gather(*writers)
+    await server.start_process()
+    async with server.open_root_session() as session:
+        assert committed_ids <= {row["id"] for row in await session.execute("TABLE app.t")}
+    assert server.engine.has_data_files() and server.engine.suspect_file.suspects == ()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_run_count", "expected_tables"),
+    [({"relay_log": "../logs/relay"}, 1, []), ({"innodb_log_group_home_dir": "../redo"}, 3, [None])],
+    ids=["relay_log", "redo_log"],
+)
+async def test_only_a_crash_with_a_separate_redo_log_suspects_all_tables(
+    mysql_cluster, monkeypatch, options, expected_run_count, expected_tables
+):
+    server, runs, spawn = await start_server(mysql_cluster, **options), [], ServerProcess.spawn
+
+    def count_run(process, *arguments, **keywords):
+        runs.append(arguments)
+        return spawn(process, *arguments, **keywords)
+
+    monkeypatch.setattr(ServerProcess, "spawn", count_run)
+    await server.shut_down_process()
+    await server.start_process()
+    assert (len(runs), server.engine.suspect_file.suspects) == (1, ())
+    await server.restart_process()
+    assert len(runs) - 1 == expected_run_count
+    assert [suspect.table for suspect in server.engine.suspect_file.suspects] == expected_tables
