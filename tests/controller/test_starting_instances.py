@@ -67,3 +67,16 @@ def test_refusal_does_not_advise_to_give_up_a_start_that_progresses():
     assert "--lost-host" not in str(error.value)
     with pytest.raises(CommandError, match="--lost-host a1"):
         recover_entries(create_entries("a1", ActivityState.FAILED))
+
+
+async def test_inventory_awaits_a_server_that_is_briefly_unresponsive(monkeypatch):
+    states = [InstanceState.UNRESPONSIVE, InstanceState.RUNNING]
+
+    async def read_inventory(*_):
+        (entry,) = create_entries(None)["a1"]
+        entry = replace(entry, observation=replace(entry.observation, state=states.pop(0)))
+        return client.FleetInventory(HOSTS, {"a1": client.HostInventory("a1", [entry])})
+
+    monkeypatch.setattr(client.AgentClient, "read_inventory", read_inventory)
+    inventory = await client.AgentClient(None, None, {}).wait_for_inventory(HOSTS, ["pay"], [])
+    assert [item.is_running for item in inventory.get_inventory("pay").list_instances()] == [True]

@@ -12,6 +12,7 @@ import msgspec
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.settings import ControllerSettings
 from ackctl.controller.state.schema import StoredCluster, StoredHost
+from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.record import Importing, Managed, Placement, Recovering
 from ackctl.protocol.recovery.derived_manifest import needs_progressing_start
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
@@ -91,7 +92,8 @@ class FleetInventory:
         ):
             return False
         return waited_seconds < CRASH_RECOVERY_TIMEOUT and any(
-            entry.is_starting and entry.configuration.manifest is None
+            (entry.is_starting or entry.observation.state is InstanceState.UNRESPONSIVE)
+            and entry.configuration.manifest is None
             for cluster in clusters
             for host, entries in self._entries.get(cluster, {}).items()
             if host not in lost_hosts
@@ -159,7 +161,7 @@ class AgentClient:
         lost_hosts: Collection[str],
         select_epochs: EpochSelector | None = None,
     ) -> FleetInventory:
-        """Give instances without a manifest time to start, because a recovery needs their GTID sets."""
+        """Give instances without a manifest time to answer, because a recovery needs their GTID sets."""
         started_at = time.monotonic()
         while True:
             inventory = await self.read_inventory(hosts, INVENTORY_TIMEOUT, select_epochs)
