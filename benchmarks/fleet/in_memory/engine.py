@@ -133,6 +133,9 @@ class InMemoryEngine(Engine):
     async def set_allowed_replicas(self, instances: frozenset[str]) -> None:
         self.update_state(allowed_replicas=instances)
 
+    async def disconnect_replicas(self, instances: frozenset[str]) -> None:
+        """A replica in memory has no session, and so none that could fall silent."""
+
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         self._receive_transactions()
         self.update_state(source_address=address, is_acking=acking and address is not None)
