@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from ackctl.engines.mysql.checks.dependent_tables import list_dependent_tables
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import StatementError
 from tests.support import migrations
 from tests.support.engine_cluster import wait_until
@@ -107,6 +108,9 @@ async def test_value_of_the_session_is_refused_in_a_new_and_in_an_altered_table(
         )
     assert (creations, alterations) == (cases, cases)
     other_cases = {
+        "CREATE TABLE {0} (a INT); SET div_precision_increment = 9; "
+        "ALTER TABLE {0} ADD third DECIMAL(20, 15) DEFAULT (a / 3)": True,
+        "CREATE TABLE {0} (a INT); ALTER TABLE {0} ADD third DECIMAL(20, 15) DEFAULT (a / 3)": False,
         "CREATE TABLE {0} (t DATETIME, day DATE AS (DATE(t)) STORED); "
         "ALTER TABLE {0} MODIFY t TIMESTAMP": True,
         "CREATE TABLE {0} (a INT, CONSTRAINT c CHECK (a / 3 > 1) NOT ENFORCED); "
@@ -162,6 +166,38 @@ async def test_statement_is_read_beside_binary_statements_and_a_nul_hides_nothin
             f"{ALTER} ADD note INT COMMENT '\0', {ADD}": True,
         }
         assert {case: await is_refused(primary, case) for case in cases} == cases
+
+
+async def test_statement_of_a_scheduled_event_is_refused(series_cluster):
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
+    primary.engine._connection.maintenance.cancel_tasks()
+    notices = watch_guard(primary)
+    await primary.execute_as_root(
+        f"{SCHEMA}; SET GLOBAL event_scheduler = ON; "
+        f"CREATE EVENT e ON SCHEDULE EVERY 1 SECOND DO {ALTER} {ADD}"
+    )
+    await primary.wait_for_status(lambda _: notices)
+    assert "refused ALTER TABLE test.keyless" in notices[0][1]
+
+
+async def test_guard_without_a_session_refuses_clients_and_passes_the_applier(series_cluster):
+    primary, replica = await start_pair(series_cluster)
+    await replica.wait_until_applied(primary)
+
+    async def lock_out_guard(server):
+        await server.engine.disconnect()
+        async with server.open_root_session() as session:
+            await session.execute(
+                "SET sql_log_bin = OFF; SET GLOBAL super_read_only = OFF; "
+                f"ALTER USER {ADMIN_USER}@localhost ACCOUNT LOCK"
+            )
+            await session.end_threads(await session.list_threads("user = %s", ADMIN_USER))
+
+    await lock_out_guard(replica)
+    await primary.execute_as_root("CREATE TABLE test.applied (id INT)")
+    await wait_until(lambda: replica.execute_as_root("SHOW TABLES FROM test LIKE 'applied'"))
+    await lock_out_guard(primary)
+    assert await is_refused(primary, "CREATE TABLE unexamined (id INT)")
 
 
 async def test_concurrent_statements_are_refused_without_an_agent(mysql_cluster):

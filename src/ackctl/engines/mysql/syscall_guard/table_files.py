@@ -4,6 +4,7 @@ The statement has changed nothing yet, and has not been logged. The dictionary h
 from before an ALTER TABLE, and the uncommitted one of a CREATE TABLE.
 """
 
+import contextlib
 import errno
 import functools
 import os
@@ -12,7 +13,11 @@ import threading
 from typing import Any
 
 from ackctl.engines.mysql.formats.row_numbering import explain_row_numbering
-from ackctl.engines.mysql.formats.session_dependence import SAFE_FORMS, find_dependent_parts
+from ackctl.engines.mysql.formats.session_dependence import (
+    DIVISION_PRECISION,
+    SAFE_FORMS,
+    find_dependent_parts,
+)
 from ackctl.engines.mysql.formats.sql_tokens import (
     ANSI_QUOTES,
     NO_BACKSLASH_ESCAPES,
@@ -30,7 +35,7 @@ from ackctl.engines.mysql.formats.table_statements import (
     apply_alteration,
     parse_table_statement,
 )
-from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation, open_descriptor
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
 
 EVENT_KIND = "ddl_refused"
@@ -42,14 +47,14 @@ _MAX_COMPLETE_TEXT_SIZE = 65535 // 4
 """information_schema.processlist ends a statement after 65,535 bytes of its own character set."""
 _COPY_NAME_PATTERN = re.compile(r"_+(.+)_(?:new|gho)")
 """pt-online-schema-change and gh-ost repeat a table's definition under such a name, and then alter it."""
-_THREAD_QUERY = """
-    SELECT processlist_id, thread_id FROM performance_schema.threads
-    WHERE thread_os_id = %s AND name IN ('thread/sql/one_connection', 'thread/sql/event_worker')
-"""
-_SQL_MODE_QUERY = """
+_THREAD_QUERY = "SELECT processlist_id, thread_id FROM performance_schema.threads WHERE thread_os_id = %s"
+_CLIENT_THREAD_NAMES = (b"connection", b"evt_wkr")
+"""The names that the server gives the threads of clients and events in the operating system."""
+_VARIABLE_QUERY = """
     SELECT variable_value FROM performance_schema.variables_by_thread
-    WHERE thread_id = %s AND variable_name = 'sql_mode'
+    WHERE thread_id = %s AND variable_name = %s
 """
+_SQL_MODE_FLAGS = {"ANSI_QUOTES": ANSI_QUOTES, "NO_BACKSLASH_ESCAPES": NO_BACKSLASH_ESCAPES}
 _RENAME_COUNT_QUERY = "SHOW GLOBAL STATUS LIKE 'Com_rename_table'"
 _ROW_COUNTS_QUERY = """
     SELECT (SELECT count_insert FROM performance_schema.table_io_waits_summary_by_table
@@ -79,6 +84,17 @@ def _explain_dependence(old_parts: dict[str, str], new_parts: dict[str, str]) ->
     return None
 
 
+def _is_client(call: FileCreation) -> bool:
+    """The applier repeats what has been logged, so it passes without a query that could fail."""
+    path = f"/proc/{call.thread_id}/comm"
+    with (
+        contextlib.suppress(FileNotFoundError, ProcessLookupError),
+        open_descriptor(path, os.O_RDONLY) as name,
+    ):
+        return os.read(name, 16).startswith(_CLIENT_THREAD_NAMES)
+    return False
+
+
 class TableFileHook:
     def __init__(self, server: GuardedServer) -> None:
         self._server = server
@@ -87,7 +103,7 @@ class TableFileHook:
         """Com_rename_table at the creation of each table that has not been rebuilt with rows since."""
 
     def handle_creation(self, call: FileCreation) -> None:
-        if not (call.path.endswith(".ibd") and self._is_in_schema_directory(call)):
+        if not (call.path.endswith(".ibd") and self._is_in_schema_directory(call) and _is_client(call)):
             return
         try:
             refusal = self._explain_refusal(call.thread_id)
@@ -126,10 +142,16 @@ class TableFileHook:
         return (row[7] or b"").decode(errors="replace"), (row[3] or b"").decode()
 
     def _read_sql_mode(self, thread_id: int) -> int:
-        ((names,),) = self._query(_SQL_MODE_QUERY, thread_id)
-        return ANSI_QUOTES * ("ANSI_QUOTES" in names) | NO_BACKSLASH_ESCAPES * (
-            "NO_BACKSLASH_ESCAPES" in names
-        )
+        ((names,),) = self._query(_VARIABLE_QUERY, thread_id, "sql_mode")
+        return sum(flag for name, flag in _SQL_MODE_FLAGS.items() if name in names)
+
+    def _explain_own_precision(self, thread_id: int) -> str | None:
+        """An ALTER TABLE evaluates a DEFAULT or a generated value for every row, on each server."""
+        ((session_value,),) = self._query(_VARIABLE_QUERY, thread_id, DIVISION_PRECISION)
+        ((global_value,),) = self._query(f"SELECT @@global.{DIVISION_PRECISION}")
+        if int(session_value) == global_value:
+            return None
+        return f"replicas would divide without the session's {DIVISION_PRECISION}; set it to DEFAULT"
 
     def _read_definition(self, name: TableName, *, reads_uncommitted: bool = False) -> TableDefinition | None:
         results = [
@@ -139,10 +161,7 @@ class TableFileHook:
         return next(iter(build_definitions(results).values()), None)
 
     def _explain_refusal(self, os_thread_id: int) -> str | None:
-        """The applier and the server's own threads repeat what has been logged, so they always pass."""
-        if not (threads := self._query(_THREAD_QUERY, os_thread_id)):
-            return None
-        ((session_id, thread_id),) = threads
+        ((session_id, thread_id),) = self._query(_THREAD_QUERY, os_thread_id)
         text, schema = self._read_statement_text(session_id)
         sql_mode = self._read_sql_mode(thread_id) if '"' in text or "\\" in text else 0
         statement = _parse_statement(text, schema, sql_mode)
@@ -152,16 +171,17 @@ class TableFileHook:
             )
         if statement is None:
             return None
-        verb, name = "CREATE" if statement.is_creation else "ALTER", ".".join(statement.table_name)
-        if (
-            table := self._read_definition(statement.table_name, reads_uncommitted=statement.is_creation)
-        ) is None:
-            return f"refused {verb} TABLE {name}, which is not in the dictionary; send that name in UTF-8"
+        subject = f"{'CREATE' if statement.is_creation else 'ALTER'} TABLE {'.'.join(statement.table_name)}"
+        table = self._read_definition(statement.table_name, reads_uncommitted=statement.is_creation)
+        if table is None:
+            return f"refused {subject}, which is not in the dictionary; send that name in UTF-8"
         if statement.is_creation:
             cause = self._explain_creation(statement.table_name, table)
         else:
             cause = self._explain_alteration(statement, table)
-        return cause and f"refused {verb} TABLE {name}: {cause}"
+            if not cause and "/" in split_tokens(text, sql_mode):
+                cause = self._explain_own_precision(thread_id)
+        return cause and f"refused {subject}: {cause}"
 
     def _explain_creation(self, name: TableName, table: TableDefinition) -> str | None:
         ((_, rename_count),) = self._query(_RENAME_COUNT_QUERY)
