@@ -1,6 +1,10 @@
 """Writes of the keyring that fail or do not reach the disk."""
 
+import asyncio
+import contextlib
 import errno
+import os
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -8,7 +12,8 @@ import pytest
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.formats import keyring_file
 from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
-from tests.support.syscall_guard import inject_guard_fault
+from tests.support.engine_cluster import get_result, wait_until
+from tests.support.syscall_guard import inject_fault, inject_guard_fault, read_thread_id
 
 pytestmark = pytest.mark.mysql
 
@@ -61,6 +66,29 @@ async def test_server_is_failed_until_its_keys_are_saved(primary):
         assert status.is_log_failed and "lacks keys" in status.replication_error
     await primary.wait_for_status(lambda status: not status.is_log_failed)
     assert expected_keys <= keyring_file.read_entries(path).keys()
+    await assert_row_survives_restart(primary)
+
+
+@pytest.mark.parametrize("suffix", [".backup", ""])
+async def test_rotation_writes_its_key_synchronously(primary, suffix):
+    """A power loss just after the rotation would otherwise keep the new tablespace keys without it."""
+    await primary.engine.disconnect()
+    path = f"{primary.context.keyring_path.resolve()}{suffix}"
+    async with primary.open_root_session() as session:
+        thread_id = await read_thread_id(session)
+
+        def read_open_flags():
+            for link in Path(f"/proc/{thread_id}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if link.samefile(path):
+                        return int(Path(f"/proc/{thread_id}/fdinfo/{link.name}").read_text().split()[3], 8)
+            return None
+
+        with inject_fault(thread_id, "write,writev:delay_enter=1000s", f"--trace-path={path}"):
+            rotation = primary.start_task(session.execute(ROTATION))
+            flags = await wait_until(lambda: asyncio.to_thread(read_open_flags))
+        await get_result(rotation)
+    assert flags & os.O_SYNC == os.O_SYNC
     await assert_row_survives_restart(primary)
 
 

@@ -91,6 +91,9 @@ async def test_rotation_waits_for_the_acks_of_an_xa_commit(series_cluster, unlim
         rotation = await start_blocked_rotation(primary)
         monitor = primary.engine._process.guard_monitor
         await wait_until(lambda: asyncio.to_thread(lambda: monitor.is_rotation_delayed or rotation.done()))
+        # The guard serves another call meanwhile.
+        async with primary.open_app_session() as other:
+            await get_result(other.execute("BEGIN; INSERT INTO items VALUES ('b', REPEAT('x', 3000000))"))
         receiver.resume()
         await get_result(asyncio.gather(commit, rotation))
         assert await idle_owner.read_value("SELECT 1")

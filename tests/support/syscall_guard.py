@@ -13,10 +13,13 @@ from ackctl.lab.tools import find_program
 from tests.support.engine_cluster import wait_until
 
 
-def find_guard(instance):
-    children = instance.engine.find_process().children()
-    (guard,) = (child for child in children if "syscall_guard" in " ".join(child.cmdline()))
+def find_guard_of_process(server):
+    (guard,) = (child for child in server.children() if "syscall_guard" in " ".join(child.cmdline()))
     return guard
+
+
+def find_guard(instance):
+    return find_guard_of_process(instance.engine.find_process())
 
 
 def watch_guard(instance):
