@@ -7,7 +7,7 @@ from ackctl.agent.verification.checkpoint import Checkpoint
 from ackctl.agent.verification.comparison import Comparison
 from ackctl.engines.interface import EngineError
 from ackctl.protocol.configuration import VerificationOrder
-from ackctl.protocol.verification import VerificationReport, VerificationState
+from ackctl.protocol.verification import VerificationState
 from tests.support.agent_harness import PRIMARY
 from tests.support.engine_cluster import get_result
 
@@ -16,7 +16,7 @@ WORKER_COUNT = 4
 
 async def compare_copies(copy, reference, primary, *tables):
     """Return the final report. As in the agent, a comparison that gives up is continued by a new one."""
-    checkpoint = Checkpoint(owner=(copy.name, ""), table_names=tables, report=VerificationReport(number=1))
+    checkpoint = Checkpoint.create(copy.name, "", number=1, table_names=tables)
     primary_uuid = (await primary.engine.read_status()).incarnation
 
     async def run_comparisons(job):

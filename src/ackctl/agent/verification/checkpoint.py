@@ -43,6 +43,21 @@ class Checkpoint(Struct, kw_only=True):
     total_size: int = 0
     remaining_size: int = 0
 
+    @classmethod
+    def create(
+        cls, instance: str, instance_id: str, *, number: int, table_names: tuple[str, ...]
+    ) -> "Checkpoint":
+        return cls(
+            owner=(instance, instance_id), table_names=table_names, report=VerificationReport(number=number)
+        )
+
+    def has_same_order(self, other: "Checkpoint") -> bool:
+        return (self.owner, self.table_names, self.report.number) == (
+            other.owner,
+            other.table_names,
+            other.report.number,
+        )
+
     def _is_selected(self, table: Table) -> bool:
         return not self.table_names or not {table.name, table.full_name}.isdisjoint(self.table_names)
 

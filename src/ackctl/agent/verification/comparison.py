@@ -28,7 +28,7 @@ RETRY_DELAY = 0.05
 MAX_FAILURE_COUNT = 20
 """After so many failures in a row, the caller looks for a new connection or primary."""
 
-_FINAL_STATES = {
+_FINAL_STATES: dict[type[Exception], VerificationState] = {
     UnreadableRowsError: VerificationState.UNREADABLE,
     UnreadableReferenceError: VerificationState.REFERENCE_UNREADABLE,
     ScanTooLongError: VerificationState.REFUSED,
@@ -102,7 +102,10 @@ class Comparison:
             if checkpoint.chunks:
                 await self._run_lanes()
             else:
-                checkpoint.begin_pass(await self._own.list_tables(), await self._reference.list_tables())
+                try:
+                    checkpoint.begin_pass(await self._own.list_tables(), await self._reference.list_tables())
+                except tuple(_FINAL_STATES) as error:
+                    checkpoint.finish(_FINAL_STATES[type(error)], f"the list of tables: {error}")
             self._update_progress()
         checkpoint.report = replace(checkpoint.report, gtid_set=self._gtid_set or checkpoint.report.gtid_set)
 
@@ -164,7 +167,7 @@ class Comparison:
                         pair = await stack.enter_async_context(self._snapshots.open_pair())
                         opened_at = start_time = time.monotonic()
                     await self._compare_chunk(pair, chunk)
-                except (UnreadableRowsError, UnreadableReferenceError, ScanTooLongError) as error:
+                except tuple(_FINAL_STATES) as error:
                     if self._checkpoint.chunks:
                         self._checkpoint.finish(
                             _FINAL_STATES[type(error)], f"{_describe_chunk(chunk)}: {error}"

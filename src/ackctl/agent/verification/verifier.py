@@ -20,7 +20,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.row_hasher import RowHasher
 from ackctl.protocol.configuration import Configuration, ReplicaRole, VerificationOrder
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.verification import VerificationProgress, VerificationReport, VerificationState
+from ackctl.protocol.verification import VerificationProgress, VerificationState
 from ackctl.transport.files import write_private_file
 
 CHECKPOINT_FILE_NAME = ".ackctl-verification"
@@ -147,10 +147,9 @@ class Verifier:
     async def _load_checkpoint(self, order: VerificationOrder) -> Checkpoint:
         """Read the file again for each run of the server, whose volume may have been replaced."""
         instance, incarnation = self._instance, self._instance.state_file.current.incarnation
-        checkpoint = Checkpoint(
-            owner=(instance.name, instance.state_file.current.configuration.instance_id),
-            table_names=order.tables,
-            report=VerificationReport(number=order.number),
+        instance_id = instance.state_file.current.configuration.instance_id
+        checkpoint = Checkpoint.create(
+            instance.name, instance_id, number=order.number, table_names=order.tables
         )
         stored = self._checkpoint
         # If a crash could not be stored, another scan would repeat it.
@@ -158,12 +157,8 @@ class Verifier:
             stored = None
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 stored = msgspec.json.decode(await asyncio.to_thread(self._path.read_bytes), type=Checkpoint)
-        is_current = stored and (stored.owner, stored.table_names, stored.report.number) == (
-            checkpoint.owner,
-            order.tables,
-            order.number,
-        )
-        self._checkpoint, self._incarnation = stored if stored and is_current else checkpoint, incarnation
+        self._checkpoint = stored if stored and stored.has_same_order(checkpoint) else checkpoint
+        self._incarnation = incarnation
         return self._checkpoint
 
     async def _save_checkpoint(self, checkpoint: Checkpoint) -> None:

@@ -1,14 +1,13 @@
 """`RowHasher` for MySQL."""
 
 import contextlib
-import re
-from collections.abc import Iterator
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
-from ackctl.engines.mysql.connection.sessions import Connector, Row, Session, StatementError
+from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
 from ackctl.engines.mysql.verification import definitions
+from ackctl.engines.mysql.verification.damage import MAX_SCAN_DURATION, classify_failure
 from ackctl.engines.mysql.verification.lock_watcher import LockWatcher
 from ackctl.engines.mysql.verification.snapshots import ApplierPause, View, open_primary_view
 from ackctl.engines.mysql.verification.statements import Scan, plan_scan
@@ -18,16 +17,12 @@ from ackctl.engines.row_hasher import (
     RangeHash,
     RowHasher,
     RowReader,
-    ScanTooLongError,
     Table,
     TableEntry,
-    UnreadableRowsError,
     get_position,
 )
 from ackctl.protocol.gtid import GtidSet
 
-MAX_SCAN_DURATION = 1800
-"""Only a table without a usable index is read in one statement that can take this long."""
 VIEW_EXPIRY = 120
 """Seconds after which the server ends the idle view of an agent that is suspended."""
 
@@ -39,11 +34,6 @@ _SESSION_SETTINGS = (
     f"wait_timeout = {VIEW_EXPIRY}"
 )
 """Virtual columns are computed with these, so they must not follow a server's defaults."""
-_STORAGE_ERRORS = frozenset({1030, 1034, 1035, 1194, 1296, 1712, 1812, 1877, 3185})
-"""An error of the storage engine, a corrupt index or table, a missing file and a missing master key."""
-_TIMEOUT_ERROR = 3024
-_CRASH_PATTERN = re.compile(r"mysqld got signal|Assertion failure")
-_CRASHED_THREAD_PATTERN = re.compile(r"^Connection ID \(thread ID\): ([1-9][0-9]*)", re.MULTILINE)
 
 
 class MysqlRowReader(RowReader):
@@ -98,33 +88,11 @@ class MysqlRowReader(RowReader):
         """The server releases the metadata lock by itself, also if the agent is suspended."""
         if self._locked_table is None:
             self._watcher.add_session(self._session, table)
-        with self._detect_damage():
+        with classify_failure(self._session, self._error_log_path):
             _, rows, _ = await self._session.execute_batch(f"SAVEPOINT scan; {query}; ROLLBACK TO scan")
         if self._locked_table is None:
             self._watcher.remove_session(self._session)
         return rows
-
-    @contextlib.contextmanager
-    def _detect_damage(self) -> Iterator[None]:
-        """Each start replaces the error log, so it is opened before the statement."""
-        with self._error_log_path.open(errors="replace") as error_log:
-            error_log.seek(0, 2)
-            try:
-                yield
-            except StatementError as error:
-                self.close()
-                if error.code == _TIMEOUT_ERROR:
-                    message = f"it has no index that divides it, and takes over {MAX_SCAN_DURATION}s to read"
-                    raise ScanTooLongError(message) from None
-                if error.code in _STORAGE_ERRORS:
-                    raise UnreadableRowsError(f"the scan has failed with error {error.code}") from None
-                # A damaged page also crashes the background thread that reads ahead, which has no ID.
-                new_text = error_log.read()
-                thread_ids = set(map(int, _CRASHED_THREAD_PATTERN.findall(new_text)))
-                if _CRASH_PATTERN.search(new_text) and thread_ids <= {self._session.thread_id}:
-                    raise UnreadableRowsError("the scan has crashed the server") from None
-                # The server's message can quote a value.
-                raise EngineError(f"the scan has ended with error {error.code}") from None
 
     async def _count_ordered_parts(self, table: Table, scan: Scan) -> int:
         """A sort would read the rest of the table for each range."""
@@ -178,7 +146,11 @@ class MysqlRowHasher(RowHasher):
         return session
 
     async def list_tables(self) -> list[TableEntry]:
-        with contextlib.closing(await self._open_session()) as session:
+        """The statistics open each table, which reads some of its pages."""
+        with (
+            contextlib.closing(await self._open_session()) as session,
+            classify_failure(session, self._error_log_path),
+        ):
             return await definitions.list_tables(session)
 
     async def open_reader(self) -> RowReader:
