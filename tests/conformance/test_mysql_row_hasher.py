@@ -204,8 +204,11 @@ async def test_missing_rows_tables_and_definitions_are_found(mysql_cluster, smal
     insert_time = "INSERT INTO app.{} (id, t) VALUES (1, '2026-01-01 23:00:00+00:00')"
     await primary.execute_as_root(
         "CREATE TABLE app.duplicates (v INT); INSERT INTO app.duplicates VALUES (1), (1), (2), (2); "
-        "CREATE TABLE app.indexed (id INT PRIMARY KEY, t TIMESTAMP, d DATE AS (DATE(t)), KEY day (d)); "
-        "CREATE TABLE app.stored (id INT PRIMARY KEY, t TIMESTAMP, d DATE AS (DATE(t)) STORED); "
+        # The guard refuses such a column in a table that gets a file of its own.
+        "CREATE TABLE app.indexed (id INT PRIMARY KEY, t TIMESTAMP, d DATE AS (DATE(t)), KEY day (d)) "
+        "TABLESPACE innodb_system; "
+        "CREATE TABLE app.stored (id INT PRIMARY KEY, t TIMESTAMP, d DATE AS (DATE(t)) STORED) "
+        "TABLESPACE innodb_system; "
         f"SET time_zone = '+00:00'; {insert_time.format('indexed')}; {insert_time.format('stored')}"
     )
     await change_copy(
@@ -220,8 +223,8 @@ async def test_missing_rows_tables_and_definitions_are_found(mysql_cluster, smal
         "INSERT INTO app.extra_row VALUES (1000, 0)",
         "UPDATE app.exchanged SET v = 41 - v WHERE id IN (20, 21)",
         "UPDATE app.duplicates SET v = 3 WHERE v = 1",
-        "TRUNCATE app.indexed",
-        "TRUNCATE app.stored",
+        "DELETE FROM app.indexed",
+        "DELETE FROM app.stored",
         "SET time_zone = '+13:00'",
         insert_time.format("indexed"),
         insert_time.format("stored"),
