@@ -3,11 +3,13 @@
 import time
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.gtid import GtidSet
 from tests.support.agent_harness import REPLICA, SECOND_REPLICA, get_notice_kinds
 from tests.support.engine_cluster import wait_until
-from tests.support.known_issues import mark_known_issue
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
 
 pytestmark = pytest.mark.mysql
@@ -74,6 +76,7 @@ async def test_lag_continues_after_a_restart_of_the_agent(agent):
 
 
 async def test_hold_ends_if_the_agent_must_start_the_applier(agent):
+    """A controller of 0.5.0 does not set `is_hold_strict`, and ends no hold for a failover."""
     role = agent.configurations[REPLICA].role
     assert not (await agent.confirm_role(REPLICA, FENCED_ROLE)).is_hold_ended
     await agent.confirm_role(REPLICA, role)
@@ -110,22 +113,39 @@ async def test_hold_that_begins_in_a_paced_catch_up_outlasts_it(agent):
     assert not observation.is_hold_ended
 
 
-@mark_known_issue("an agent cannot tell a detachment from a failover, which needs the applier")
-async def test_detachment_leaves_the_applier_stopped(agent):
+async def test_detachment_and_a_new_source_leave_the_applier_stopped(agent):
+    role = agent.configurations[REPLICA].role
+    await agent.confirm_configuration(REPLICA, is_hold_strict=True)
     await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+    await write_row(agent)
+    await agent.wait_until(REPLICA, lambda seen: seen.held_set != seen.applied_set)
+    source = replace(role.source, address=role.source.address.replace("127.0.0.1", "localhost"))
+    async with open_root_session(agent, REPLICA) as backup:
+        await backup.execute("LOCK INSTANCE FOR BACKUP")
+        before = await read_channel(agent)
+        for next_role in (FENCED_ROLE, replace(role, source=source), FENCED_ROLE, role):
+            observation = await agent.confirm_role(REPLICA, next_role)
+            channel = await read_channel(agent)
+            assert channel["Replica_SQL_Running"] == "No"
+            assert channel["Executed_Gtid_Set"] == before["Executed_Gtid_Set"]
+            assert GtidSet.parse(before["Retrieved_Gtid_Set"]) <= observation.held_set
+            assert not (observation.is_hold_ended or observation.is_applier_failed or observation.error)
+    await agent.wait_until(REPLICA, lambda seen: seen.is_source_connected)
     await agent.confirm_role(REPLICA, FENCED_ROLE)
-    assert (await read_channel(agent))["Replica_SQL_Running"] == "No"
+
+    await agent.confirm_configuration(REPLICA, is_held=False, is_hold_strict=UNSET)
+
+    await wait_until(lambda: execute_on_replica(agent, "SELECT * FROM app.items"))
 
 
-@mark_known_issue("the check of the applier and the change of the source are not atomic")
 async def test_applier_that_stops_during_a_detachment_stays_stopped_or_ends_the_hold(agent, monkeypatch):
     engine = agent.host.instances[REPLICA].engine
-    set_source = engine.set_source
+    set_receiver = engine.set_receiver
 
-    async def stop_applier_and_set_source(*arguments, **options):
+    async def stop_applier_and_set_receiver(*arguments, **options):
         await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
-        await set_source(*arguments, **options)
+        await set_receiver(*arguments, **options)
 
-    monkeypatch.setattr(engine, "set_source", stop_applier_and_set_source)
+    monkeypatch.setattr(engine, "set_receiver", stop_applier_and_set_receiver)
     observation = await agent.confirm_role(REPLICA, FENCED_ROLE)
     assert observation.is_hold_ended or (await read_channel(agent))["Replica_SQL_Running"] == "No"

@@ -1,9 +1,10 @@
-"""A detached replica is fenced, which starts the applier that a hold has left stopped."""
+"""A held replica stays attached while it can, and only a promotion that needs it ends its hold."""
 
 import pytest
 from msgspec.structs import replace
 
 from ackctl.protocol import commands
+from ackctl.protocol.gtid import GtidSet
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 
@@ -44,3 +45,33 @@ def test_hold_that_the_agent_has_ended_returns_only_with_a_new_command():
     assert not cluster.run_for(1)
     cluster.get_observations = get_held_observations
     assert get_kinds(cluster.run_for(1)) == "set_hold" and cluster.record.holds
+
+
+@pytest.mark.parametrize("held_name", ["db-2", "db-3"])
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_failover_ends_a_hold_only_if_it_needs_that_replica(held_name, is_needed):
+    cluster = PlannedCluster()
+    cluster.record = commands.hold_instance(cluster.record, held_name, 3600, cluster.now)
+    cluster.run_for(1)
+    assert cluster.record.instances[held_name].configuration.is_hold_strict
+    get_applied_observations, origin = cluster.get_observations, cluster.record.primary.incarnation
+    number = get_applied_observations()[held_name].held_set.get_last_number(origin)
+    backlog = GtidSet.from_intervals([(origin, number, number + is_needed)])
+
+    def get_observations():
+        observations = get_applied_observations()
+        held = observations[held_name]
+        held_set = held.held_set | backlog
+        is_stopped = cluster.record.instances[held_name].configuration.is_held
+        applied_set = held_set - backlog if is_stopped else held_set
+        return observations | {held_name: replace(held, held_set=held_set, applied_set=applied_set)}
+
+    cluster.get_observations = get_observations
+    cluster.unreachable.add("db-1")
+    kinds = []
+    while "promote" not in kinds:
+        kinds += get_kinds(cluster.run_for(0.01)).split()
+        assert cluster.now < 60
+    assert (cluster.record.primary.instance == held_name) is is_needed
+    assert ("hold_ended" in kinds) is is_needed
+    assert (held_name in cluster.record.holds) is not is_needed

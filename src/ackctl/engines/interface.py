@@ -474,9 +474,9 @@ class Engine(ABC):
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         """Restart the receiver, or stop it for None. Run the applier and discard no received transaction."""
 
-    async def try_restart_receiver(self, address: str, *, acking: bool) -> bool:
-        """Leave the applier as it is. Return False if only `set_source` can reach `address`."""
-        return False
+    async def set_receiver(self, address: str | None, *, acking: bool) -> None:
+        """As `set_source`, but an applier that an operator has stopped applies nothing."""
+        await self.set_source(address, acking=acking)
 
     async def try_start_applier(self) -> bool:
         """Leave the receiver running. Return False if only `set_source` can start the applier."""

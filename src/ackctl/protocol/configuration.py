@@ -285,6 +285,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Its removal suspends the comparison, and the same `number` resumes it."""
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
+    is_hold_strict: bool | UnsetType = UNSET
+    """`is_held` also applies without a source, because the controller ends a hold that a failover needs."""
     restarted_incarnation: str | None = None
     """The agent shuts this incarnation down cleanly, and starts the next."""
     disposition: Disposition | None = None

@@ -8,6 +8,7 @@ from ackctl.agent.instance.instance import Instance
 from ackctl.agent.peers import PeerError
 from ackctl.agent.replica.applier_selection import ApplierSelector
 from ackctl.agent.replica.batch_permission import BatchPermission
+from ackctl.agent.replica.hold import may_applier_stay_stopped
 from ackctl.engines.interface import ApplierMode, get_wall_time
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from ackctl.protocol.instance.activity import ActivityKind
@@ -112,7 +113,8 @@ class ReplicaMonitor:
 
     async def _preempt_locks(self, role: ReplicaRole, status: EngineStatus, now: float) -> None:
         sample = status.activities.get(ActivityKind.APPLY)
-        if role.source or sample is None or sample.blocker is None:
+        may_wait = role.source or may_applier_stay_stopped(self._instance, role)
+        if may_wait or sample is None or sample.blocker is None:
             self._unblocked_at = now
         elif now - self._unblocked_at >= TIMEOUTS.lock_preemption:
             await end_blocking_sessions(self._instance, f"the fenced applier ({sample.blocker})")

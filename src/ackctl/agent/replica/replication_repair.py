@@ -5,6 +5,7 @@ import time
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.replica.hold import may_applier_stay_stopped
 from ackctl.agent.replica.source import get_source_address, set_source
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
@@ -26,8 +27,7 @@ class ReplicationRepair:
         self._repeated_error: str | None = None
 
     def is_held(self, role: ReplicaRole) -> bool:
-        """A failover fences the replica, and may need all that it has received."""
-        return self._instance.configuration.is_held and role.source is not None
+        return may_applier_stay_stopped(self._instance, role)
 
     def is_receiver_missing(self, role: Role, status: EngineStatus) -> bool:
         return status.source_address is None and get_source_address(self._settings, role) is not None

@@ -1,7 +1,7 @@
 """Sets a replica's source."""
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.replica.hold import end_hold_if_applier_stopped
+from ackctl.agent.replica.hold import end_hold, find_hold_conflict, is_hold_in_effect
 from ackctl.agent.settings import AgentSettings
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
 
@@ -18,11 +18,12 @@ def get_source_address(settings: AgentSettings, role: Role) -> str | None:
 
 
 async def set_source(instance: Instance, address: str | None, *, acking: bool) -> None:
-    """A held replica's applier stays stopped as long as its source is the same. Otherwise its hold ends."""
-    engine, is_held = instance.engine, instance.configuration.is_held
-    if not (is_held and address and await engine.try_restart_receiver(address, acking=acking)):
-        cause = "it is detached from its source" if address is None else "its source has changed"
-        if instance.is_receiver_paused:
-            cause = "its disk is nearly full"
-        await end_hold_if_applier_stopped(instance, cause)
-        await engine.set_source(address, acking=acking)
+    """A held replica's applier stays stopped, or else its hold ends first."""
+    engine = instance.engine
+    if is_hold_in_effect(instance):
+        await engine.set_receiver(address, acking=acking)
+        cause = find_hold_conflict(instance, has_source=address is not None)
+        if cause is None or (await engine.read_status()).is_applier_running:
+            return
+        await end_hold(instance, cause)
+    await engine.set_source(address, acking=acking)

@@ -509,6 +509,7 @@ class MysqlEngine(Engine):
 
     async def admit_markers(self) -> None:
         async with self._connection.control.acquire() as session:
+            await self._connection.maintenance.events.prepare_promotion(session)
             await replication.discard_partial_transaction(session)
             await replication.prepare_channel(session, self.context)
             self._keeps_readers = True
@@ -523,6 +524,8 @@ class MysqlEngine(Engine):
         if is_read_only:
             await self._connection.maintenance.events.prepare_demotion()
         async with self._connection.control.acquire() as session:
+            if not is_read_only:
+                await self._connection.maintenance.events.prepare_promotion(session)
             await replication.discard_partial_transaction(session)
             if is_read_only:
                 await procedure_calls.enable_super_read_only(
@@ -581,9 +584,9 @@ class MysqlEngine(Engine):
             await self._connection.batch_runner.stop_batches(session)
             await replication.set_source(session, self.context, address, acking=acking)
 
-    async def try_restart_receiver(self, address: str, *, acking: bool) -> bool:
+    async def set_receiver(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:
-            return await replication.try_restart_receiver(session, self.context, address, acking=acking)
+            await replication.set_source(session, self.context, address, acking=acking, is_held=True)
 
     async def try_start_applier(self) -> bool:
         async with self._connection.control.acquire() as session:

@@ -21,6 +21,7 @@ from ackctl.protocol.steps import (
     EnableWrites,
     LowerAckCount,
     PassBarrier,
+    PreemptHold,
     RaiseAckCount,
     RequestBarrier,
     RestoreAckCount,
@@ -111,7 +112,7 @@ def _has_quorum_without(view: ClusterView, replica: InstanceRecord) -> bool:
 
 
 def _is_held_without_source(view: ClusterView, replica: InstanceRecord) -> bool:
-    """Detaching it would start its applier. A failover can still fence it, because its agent answers."""
+    """Once detached, it would not catch up during its hold. A failover can still fence it by its agent."""
     evidence = view.get_evidence(replica)
     return replica.configuration.is_held and evidence is not None and not evidence.is_source_connected
 
@@ -229,4 +230,11 @@ def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisio
     record, caught_up_count = view.record, view.count_synchronized_replicas()
     if record.ack_count == record.durability.min_ack_count or caught_up_count >= record.ack_count:
         yield EnableWrites(record.ack_count)
+    replicas = [item for item in view.get_attachable_replicas() if view.is_ack_eligible(item)]
+    if sum(view.is_healthy(item) and not item.configuration.is_held for item in replicas) < record.ack_count:
+        yield from (
+            PreemptHold(item.name)
+            for item in replicas
+            if item.configuration.is_held and view.is_lagging(item)
+        )
     yield Wait(AwaitingFloor(primary.name, record.ack_count, caught_up_count))

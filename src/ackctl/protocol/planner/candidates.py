@@ -15,6 +15,8 @@ MIN_CLONE_TIME = 5.0
 """Seconds for the start of a recipient and its recovery, whatever the size of the data."""
 NEWER_SERIES_PENALTY = 2 * TIMEOUTS.rebuild_penalty
 """An older replica may be unable to follow a newer primary, and its host cannot clone one."""
+HELD_BACKLOG_PENALTY = TIMEOUTS.rebuild_penalty / 2
+"""The backlog of a held replica is applied only after its hold has ended. Its rebuild would end it too."""
 
 
 class Rank(NamedTuple):
@@ -26,6 +28,8 @@ class Rank(NamedTuple):
     """Seconds without writes, and the penalties."""
     negated_held_count: int
     """Fewer transactions are rolled back."""
+    is_held: bool
+    """A promotion ends its backup."""
     is_replica: bool
     """Clients keep their address if a restarted primary resumes."""
     is_leaving: bool
@@ -49,8 +53,10 @@ def choose_candidate(
             takes_no_writes=lacks_cross_zone_replicas(view, candidate) or math.isinf(apply_time),
             cost=apply_time
             + _estimate_rebuild_cost(view, candidate, observations)
-            + NEWER_SERIES_PENALTY * is_newer,
+            + NEWER_SERIES_PENALTY * is_newer
+            + HELD_BACKLOG_PENALTY * (candidate.configuration.is_held and apply_time > 0),
             negated_held_count=-len(observation.held_set),
+            is_held=candidate.configuration.is_held,
             is_replica=candidate is not view.primary,
             is_leaving=candidate.is_leaving or candidate.replacement_cause is not None,
             negated_applied_count=-len(observation.applied_set),

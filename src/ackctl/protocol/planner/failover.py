@@ -11,6 +11,7 @@ from ackctl.protocol.planner.election import elect_primary
 from ackctl.protocol.planner.failure_detection import has_stuck_backlog, is_unconfigurable
 from ackctl.protocol.planner.rejoin import choose_primary_fence, plan_primary_recovery
 from ackctl.protocol.reasons import (
+    AwaitingApply,
     AwaitingConfirmation,
     AwaitingLeaseExpiry,
     Wait,
@@ -21,6 +22,7 @@ from ackctl.protocol.steps import (
     CancelReplacement,
     FenceInstance,
     MarkExposed,
+    PreemptHold,
     Promote,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
@@ -58,6 +60,10 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         if eligibility.needs_other_primary(replica) and view.get_fenced_evidence(replica):
             yield CancelReplacement(replica.name)
     decision = elect_primary(view, primary, failover)
+    if isinstance(decision, Wait) and isinstance(reason := decision.reason, AwaitingApply):
+        candidate = view.record.instances[reason.instance]
+        if candidate.configuration.is_hold_strict:
+            yield PreemptHold(candidate.name)
     yield from plan_primary_recovery(view, primary, decision)
     is_overdue = view.now >= failover.started_at + TIMEOUTS.failover
     if is_primary_healthy and is_overdue and not isinstance(decision, Promote):

@@ -85,7 +85,9 @@ def plan_holds(view: ClusterView) -> Decisions:
             # A later hold waits until the agent has seen the end of this one.
             if instance.configuration.is_held:
                 yield EndHold(instance.name)
-        elif is_held != instance.configuration.is_held:
+        elif is_held != instance.configuration.is_held or is_held != bool(
+            instance.configuration.is_hold_strict
+        ):
             yield SetHold(instance.name, is_held)
         elif is_held:
             yield Timer(view.record.holds[instance.name])

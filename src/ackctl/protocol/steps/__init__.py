@@ -34,7 +34,7 @@ from ackctl.protocol.steps.membership import (
     UpdateClone,
     UpdateCloneStall,
 )
-from ackctl.protocol.steps.preparation import EndClientWait, EndHold, SetHold, SetPreparation
+from ackctl.protocol.steps.preparation import EndClientWait, EndHold, PreemptHold, SetHold, SetPreparation
 from ackctl.protocol.steps.promotion import (
     AbortFailover,
     AbortSwitchover,
@@ -117,6 +117,7 @@ __all__ = [
     "MarkLogRead",
     "PassBarrier",
     "PostponeSwitchover",
+    "PreemptHold",
     "Promote",
     "PromoteWithDataLoss",
     "RaiseAckCount",

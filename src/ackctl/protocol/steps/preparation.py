@@ -2,6 +2,7 @@
 
 from typing import ClassVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
@@ -39,7 +40,9 @@ class SetHold(Step, frozen=True):
     is_held: bool
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return record_updates.configure_instance(record, self.instance, is_held=self.is_held)
+        return record_updates.configure_instance(
+            record, self.instance, is_held=self.is_held, is_hold_strict=self.is_held or UNSET
+        )
 
     def describe(self) -> str:
         if self.is_held:
@@ -53,8 +56,17 @@ class EndHold(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         holds = {name: until for name, until in record.holds.items() if name != self.instance}
         return record_updates.configure_member(
-            replace(record, holds=holds), self.instance, now, is_held=False
+            replace(record, holds=holds), self.instance, now, is_held=False, is_hold_strict=UNSET
         )
 
     def describe(self) -> str:
         return f"the hold of {self.instance} ends early, because its agent had to start the applier"
+
+
+class PreemptHold(EndHold, frozen=True):
+    @property
+    def kind(self) -> str:
+        return "hold_ended"
+
+    def describe(self) -> str:
+        return f"the hold of {self.instance} ends early, because writes wait until it has applied its backlog"

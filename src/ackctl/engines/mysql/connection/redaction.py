@@ -6,6 +6,8 @@ from ackctl.engines.mysql.connection.sessions import Row
 from ackctl.engines.mysql.formats.sql_tokens import COMMENT
 
 MAX_STATEMENT_LENGTH = 160
+HELD_APPLIER_VARIABLE = "ackctl_applier_is_held"
+"""The driver stops a held applier with an assignment to this unknown variable, which is no failure."""
 
 _TOKEN_PATTERN = re.compile(
     rf"""
@@ -47,4 +49,6 @@ def redact_applier_error(message: str) -> str:
 
 def redact_channel(channel: Row) -> Row:
     """`channel` is a row of SHOW REPLICA STATUS, which quotes rows if the applier has no workers."""
+    if channel["Last_SQL_Error"].endswith(f"'Unknown system variable '{HELD_APPLIER_VARIABLE}''"):
+        return channel | {"Last_SQL_Errno": 0, "Last_SQL_Error": ""}
     return channel | {"Last_SQL_Error": redact_applier_error(channel["Last_SQL_Error"])}

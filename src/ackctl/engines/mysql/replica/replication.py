@@ -11,7 +11,7 @@ from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
 from ackctl.engines.mysql.configuration.files import get_authority_path
 from ackctl.engines.mysql.connection.credentials import REPLICA_USER_PREFIX, derive_password, get_replica_user
-from ackctl.engines.mysql.connection.redaction import redact_channel
+from ackctl.engines.mysql.connection.redaction import HELD_APPLIER_VARIABLE, redact_channel
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
@@ -39,10 +39,6 @@ _PARTIAL_TRANSACTION_QUERY = f"""
     ) AS readers USING (thread_id)
 """
 """With replica_parallel_workers = 0 there is no coordinator, and the applier appears as worker 0."""
-_HAS_RECEIVED_QUERY = (
-    "SELECT count_received_heartbeats > 0 OR last_queued_transaction != '' "
-    "FROM performance_schema.replication_connection_status"
-)
 _IS_DDL_RUNNING_QUERY = (
     "SELECT COUNT(*) FROM performance_schema.metadata_locks "
     "WHERE object_type = 'BACKUP LOCK' AND lock_type = 'INTENTION_EXCLUSIVE'"
@@ -88,16 +84,17 @@ async def set_source(
     address: str | None,
     *,
     acking: bool,
+    is_held: bool = False,
 ) -> None:
-    await configure_source(session, context, address, acking=acking)
+    await configure_source(session, context, address, acking=acking, is_held=is_held)
     if address is not None:
         await start_receiver(session, context)
 
 
 async def configure_source(
-    session: Session, context: InstanceContext, address: str | None, *, acking: bool
+    session: Session, context: InstanceContext, address: str | None, *, acking: bool, is_held: bool = False
 ) -> None:
-    """Leave the receiver stopped and the applier running."""
+    """Leave the receiver stopped and the applier running. With `is_held`, a stopped one applies nothing."""
     channel = await read_channel(session)
     if list_filters(channel):
         await remove_filters(session, context)
@@ -110,18 +107,18 @@ async def configure_source(
     elif channel["Replica_IO_Running"] != "No":
         await session.execute("STOP REPLICA IO_THREAD")
     await cut_partial_transaction(session, context, channel)
-    if channel and address is not None and await _permit_statement_events(session, context, channel):
+    if channel and address and not is_held and await _permit_statement_events(session, context, channel):
         channel = await read_channel(session)
     await _set_acking(session, acking=acking and address is not None)
     if address and not (channel and _has_source(channel, context, address)):
-        async with _keep_relay_log(session, context):
+        async with _keep_relay_log(session, context, is_held=is_held):
             await session.execute(
                 "CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_SSL_CA = %s",
                 *_get_source_values(context, address),
             )
-    elif channel is None or channel["Replica_SQL_Running"] == "No":
+    elif not is_held and (channel is None or channel["Replica_SQL_Running"] == "No"):
         await session.execute("START REPLICA SQL_THREAD")
-    if address is None:
+    if address is None or is_held:
         return
     is_applier_stable = not channel or _is_applier_working(channel) or not get_unapplied_set(channel)
     # With an applier that is about to fail, the change would delete the relay log.
@@ -142,24 +139,6 @@ def _get_source_values(context: InstanceContext, address: str) -> tuple[object, 
 def _has_source(channel: Row, context: InstanceContext, address: str) -> bool:
     values = (channel["Source_Host"], channel["Source_Port"], channel["Source_SSL_CA_File"])
     return values == _get_source_values(context, address)
-
-
-async def try_restart_receiver(
-    session: Session, context: InstanceContext, address: str, *, acking: bool
-) -> bool:
-    """A channel that has received nothing belongs to a new process, on which no backup has begun."""
-    channel = await read_channel(session)
-    if (
-        channel is None
-        or list_filters(channel)
-        or not _has_source(channel, context, address)
-        or not await session.read_value(_HAS_RECEIVED_QUERY)
-    ):
-        return False
-    await session.execute("STOP REPLICA IO_THREAD")
-    await _set_acking(session, acking=acking)
-    await start_receiver(session, context)
-    return True
 
 
 async def try_start_applier(session: Session, context: InstanceContext) -> bool:
@@ -267,13 +246,15 @@ def _is_applier_working(channel: Row) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def _keep_relay_log(session: Session, context: InstanceContext) -> AsyncIterator[None]:
+async def _keep_relay_log(
+    session: Session, context: InstanceContext, *, is_held: bool = False
+) -> AsyncIterator[None]:
     """Stop the receiver and start the applier, without which a change of the source deletes the relay log."""
     # This waits for another session's STOP REPLICA, during which the receiver still acks.
     await session.execute("STOP REPLICA IO_THREAD")
     channel = await read_channel(session)
     async with contextlib.AsyncExitStack() as stack:
-        if (unapplied_set := get_unapplied_set(channel)) and channel:
+        if ((unapplied_set := get_unapplied_set(channel)) or is_held) and channel:
             if channel["Replica_SQL_Running"] == "Yes" and not _is_applier_working(channel):
                 await session.execute("STOP REPLICA SQL_THREAD")
             # No lock keeps an applier from failing just before the change.
@@ -281,8 +262,10 @@ async def _keep_relay_log(session: Session, context: InstanceContext) -> AsyncIt
             await stack.enter_async_context(_refuse_applier_stops(session))
             channel = await read_channel(session)
         if channel is None or not _is_applier_working(channel):
-            if unapplied_set:
-                await stack.enter_async_context(_start_sleeping_applier(session, unapplied_set))
+            if unapplied_set or is_held:
+                await stack.enter_async_context(
+                    _start_sleeping_applier(session, unapplied_set, is_held=is_held)
+                )
             else:
                 await session.execute("START REPLICA SQL_THREAD")
         yield
@@ -305,21 +288,25 @@ async def _refuse_applier_stops(session: Session) -> AsyncIterator[None]:
 
 
 @contextlib.asynccontextmanager
-async def _start_sleeping_applier(session: Session, unapplied_set: GtidSet) -> AsyncIterator[None]:
+async def _start_sleeping_applier(
+    session: Session, unapplied_set: GtidSet, *, is_held: bool
+) -> AsyncIterator[None]:
     """A stopped applier could fail again at once, so it sleeps before its first event.
 
     It does so while this session holds a lock. GET_LOCK itself never waits in an applier.
+    With `is_held` it then fails, also if the agent exits. STOP REPLICA would not interrupt the sleep.
     """
     lock_name = f"ackctl_applier_{session.thread_id}"
     previous_statement = await session.read_value("SELECT @@global.init_replica") or ""
     await session.execute(
         "DO GET_LOCK(%s, 0); SET GLOBAL init_replica = %s",
         lock_name,
-        f"DO BENCHMARK(6000, IS_FREE_LOCK('{lock_name}') OR SLEEP(0.01))",
+        f"DO BENCHMARK(6000, IS_FREE_LOCK('{lock_name}') OR SLEEP(0.01))"
+        + (f"; SET @@{HELD_APPLIER_VARIABLE} = 1" if is_held else ""),
     )
     try:
         await session.execute("START REPLICA SQL_THREAD")
-        while not await session.list_threads("user = 'system user' AND state = 'User sleep'"):
+        while not (thread_ids := await session.list_threads("user = 'system user' AND state = 'User sleep'")):
             if (channel := await read_channel(session)) and channel["Replica_SQL_Running"] == "No":
                 raise EngineError(
                     f"cannot change the source: that would discard {unapplied_set}, because the applier "
@@ -332,6 +319,8 @@ async def _start_sleeping_applier(session: Session, unapplied_set: GtidSet) -> A
             await session.execute(
                 "DO RELEASE_LOCK(%s); SET GLOBAL init_replica = %s", lock_name, previous_statement
             )
+    if is_held:
+        await session.wait_for_exit(thread_ids)
 
 
 async def discard_partial_transaction(session: Session) -> None:

@@ -147,6 +147,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "tail_order": STEP,  # Rule 15
         "preparation": STEP,  # Policy
         "is_held": STEP,  # Policy
+        "is_hold_strict": STEP,  # Policy
         "restarted_incarnation": STEP,  # Rule 16
         "disposition": STEP,  # Rule 17
         "verification": STEP,  # Rule 20
