@@ -4,7 +4,7 @@ import struct
 
 import pytest
 
-from ackctl.agent.primary.tcp_table import list_responsive_peer_ports
+from ackctl.engines.tcp_table import list_responsive_peer_ports
 from ackctl.lab.waiting import wait_until
 
 SO_ATTACH_FILTER = 26

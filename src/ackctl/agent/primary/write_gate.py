@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.primary.gate_closure import close_gate, disable_semi_sync
 from ackctl.agent.primary.lease_watchdog import LeaseWatchdog, publish_lease
-from ackctl.agent.primary.tcp_table import list_responsive_peer_ports
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import EngineError
+from ackctl.engines.tcp_table import list_responsive_peer_ports
 from ackctl.protocol.configuration import PrimaryRole
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus

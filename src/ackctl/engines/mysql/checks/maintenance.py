@@ -183,6 +183,7 @@ class Maintenance:
         if (check := self._numbering_check) is None:
             return await read_status()
         status = await read_status()
+        self._process.guard_monitor.extend_deadline(is_primary=not status.is_read_only)
         is_final = status.is_read_only and not status.is_source_connected
         if is_final and await check.has_unexamined_log(
             session, status.incarnation, is_primary=status.ack_count is not None

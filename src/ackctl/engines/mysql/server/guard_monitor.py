@@ -6,6 +6,7 @@ The death of a guard needs no monitor, because the kernel then kills the server.
 import asyncio
 import contextlib
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -21,6 +22,9 @@ from ackctl.protocol.log.continuity import RelayLogEnd
 PROBE_INTERVAL = 0.5
 MAX_SILENT_INTERVAL_COUNT = 10
 """Intervals are counted instead of seconds, so a pause of the whole host counts only once."""
+PRIMARY_STATUS_LIFETIME = 1.25
+REPLICA_STATUS_LIFETIME = 2.0
+"""Seconds from a status to the guard's check of the volumes. Both exceed the idle poll plus one probe."""
 EXIT_TIMEOUT = 1.0
 """Seconds in which a guard writes its final report."""
 
@@ -50,8 +54,15 @@ class GuardMonitor:
         self._wakeup = asyncio.Event()
         self.final_report: GuardReport | None = None
         """That of the last process, until the next start."""
+        self._deadline = 0.0
         self.is_rotation_delayed = False
         """The server then holds the lock of the log's index, which a connecting replica needs."""
+
+    def extend_deadline(self, *, is_primary: bool) -> None:
+        """Call after each status."""
+        self._deadline = time.monotonic() + (
+            PRIMARY_STATUS_LIFETIME if is_primary else REPLICA_STATUS_LIFETIME
+        )
 
     def update_passwords(self) -> None:
         if (passwords := list_passwords(self._context)) != self._passwords:
@@ -125,7 +136,11 @@ class GuardMonitor:
             cleanup.callback(writer.close)
             self._passwords = self._passwords or list_passwords(self._context)
             number = self._get_last_number(server.pid if (server := self._find_server()) else 0)
-            probe = {"passwords": self._passwords, "last_event_number": number}
+            probe = {
+                "passwords": self._passwords,
+                "last_event_number": number,
+                "status_lifetime": self._deadline - time.monotonic(),
+            }
             writer.write(msgspec.json.encode(probe) + b"\n")
             return msgspec.json.decode(await reader.read(), type=GuardReport)
         return None

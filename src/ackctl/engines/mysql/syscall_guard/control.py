@@ -5,6 +5,7 @@ import json
 import os
 import select
 import socket
+import time
 from typing import NamedTuple
 
 from ackctl.engines.mysql.syscall_guard.dispatcher import Dispatcher
@@ -53,6 +54,7 @@ def _answer_probe(server: GuardedServer, probe_listener: socket.socket) -> None:
         with connection.makefile("rb") as reader:
             probe = json.loads(reader.readline())
         server.settings = server.settings._replace(passwords=probe["passwords"])
+        server.agent_deadline = time.monotonic() + probe["status_lifetime"]
         connection.sendall(_encode_report(server, probe["last_event_number"]))
 
 

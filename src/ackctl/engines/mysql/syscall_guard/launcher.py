@@ -21,6 +21,7 @@ from ackctl.engines.mysql.syscall_guard.settings import (
     VERSION_FILE_NAME,
     GuardSettings,
 )
+from ackctl.engines.mysql.syscall_guard.watchdog import VolumeWatchdog
 
 _PR_SET_PDEATHSIG, _PR_SET_PTRACER = 1, 0x59616D61
 _MAX_SUPERVISED_COUNT = 16384
@@ -69,6 +70,7 @@ def _run_guard(
         seccomp.enable_synchronous_wakeups(listener)
         dispatcher = Dispatcher(server, listener, descriptors)
         dispatcher.start_thread()
+        VolumeWatchdog(server).start_thread()
         serve_agent(server, server_pidfd, files, dispatcher)
     finally:
         os._exit(0)

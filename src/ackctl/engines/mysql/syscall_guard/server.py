@@ -1,6 +1,7 @@
 """What a hook can do with its server."""
 
 import contextlib
+import math
 import signal
 import threading
 import time
@@ -42,6 +43,8 @@ class GuardedServer:
         self.may_shut_down = False
         """The agent has released the server, or is shutting it down."""
         self.is_rotation_delayed = False
+        self.agent_deadline = math.inf
+        """Until this monotonic time, the agent is known to supervise the server. Its first probe sets it."""
         self._pidfd = pidfd
         # The path through a descriptor fits sun_path, however long the runtime directory's path is.
         self._socket_path = f"/proc/self/fd/{runtime_directory}/{settings.server_socket_name}"

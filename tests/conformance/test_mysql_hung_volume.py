@@ -1,0 +1,71 @@
+"""The guard ends the reads of a server whose volume hangs, unless an agent or a commit shows progress."""
+
+import asyncio
+import contextlib
+import itertools
+
+import pytest
+
+from ackctl.engines.interface import EngineError
+from tests.support.engine_cluster import POLL_INTERVAL, get_result, wait_until
+from tests.support.syscall_guard import find_guard, inject_fault, read_final_notices, watch_guard
+
+pytestmark = pytest.mark.mysql
+
+
+def hang_volume(instance, call_name="preadv2", *strace_options):
+    fault = f"{call_name}:delay_enter=600s"
+    return inject_fault(find_guard(instance).pid, fault, "--follow-forks", *strace_options)
+
+
+async def lose_agent(instance):
+    """The guard has had one probe, and gets no further one."""
+    assert await instance.engine._process.guard_monitor._probe_guard()
+
+
+async def is_gate_closed(instance):
+    return await instance.execute_as_root("SELECT @@offline_mode")
+
+
+async def test_guard_closes_only_the_gates_that_may_serve_stale_rows(mysql_cluster):
+    primary, acker, supervised, replica, healthy, isolated = await mysql_cluster.start_members(5, ack_count=1)
+    await acker.attach_to(primary)
+    await isolated.promote(1)
+
+    async def write_forever():
+        for index in itertools.count():
+            assert await primary.write_row(str(index))
+
+    async def read_status_forever():
+        while True:
+            await supervised.engine.read_status()
+            await asyncio.sleep(10 * POLL_INTERVAL)
+
+    tasks = [primary.start_task(write_forever()), supervised.start_task(read_status_forever())]
+    watch_guard(supervised)
+    for instance in (primary, acker, replica, healthy, isolated):
+        await lose_agent(instance)
+    async with contextlib.AsyncExitStack() as stack:
+        readers = [await stack.enter_async_context(item.open_app_session()) for item in (replica, isolated)]
+        for instance in (primary, acker, supervised, isolated):
+            stack.enter_context(hang_volume(instance))
+        await wait_until(lambda: is_gate_closed(isolated))
+        # This hang begins last, so every other one has outlasted the longest timeout when it closes the gate.
+        stack.enter_context(hang_volume(replica, "pwritev2"))
+        await wait_until(lambda: is_gate_closed(replica))
+        for reader in readers:
+            with pytest.raises(EngineError):
+                await reader.execute("SELECT * FROM items")
+        assert not any([await is_gate_closed(item) for item in (primary, acker, supervised, healthy)])
+        assert not any(task.done() for task in tasks)
+    notices = watch_guard(replica)
+    await wait_until(lambda: asyncio.sleep(0, notices))
+    assert [kind for kind, _ in notices] == ["gate_closed"]
+
+
+async def test_guard_kills_a_server_that_does_not_close_its_gate(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=1)
+    await lose_agent(primary)
+    with hang_volume(primary, "preadv2", "--inject=sendto:error=EPIPE"):
+        await get_result(primary.engine.wait_for_exit())
+    assert "has hung for" in str(await read_final_notices(primary.engine))
