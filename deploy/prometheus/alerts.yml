@@ -186,6 +186,21 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} lost {{ $value }} clones or copies in 12 hours; read its events"
 
+      - alert: AckctlCopiesDiffer
+        # A small cluster replaces the copy within minutes, and its cause still needs an operator.
+        expr: max by (cluster) (max_over_time(ackctl_cluster_diverged_copies[15m])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "The rows of {{ $value }} copies of {{ $labels.cluster }} differ from the primary's"
+
+      - alert: AckctlVerificationFailed
+        expr: max by (cluster) (ackctl_cluster_verification_failed) == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "The rows of {{ $labels.cluster }} cannot be compared; its primary may be damaged"
+
       - alert: AckctlCertificateExpiring
         expr: min by (certificate) (ackctl_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels:

@@ -195,6 +195,26 @@ tests:
             exp_annotations: { summary: twice lost 2 clones or copies in 12 hours; read its events }
       - { eval_time: 13h, alertname: AckctlRepeatedDiscards }
 
+  - name: a diverged copy alerts beyond its replacement, and a failed verification until the next one
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_diverged_copies{cluster="pay"}', values: "0 1 0x30" }
+      - { series: 'ackctl_cluster_verification_failed{cluster="pay"}', values: "0 1x10 0x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: AckctlCopiesDiffer }
+      - eval_time: 10m
+        alertname: AckctlCopiesDiffer
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: pay }
+            exp_annotations: { summary: "The rows of 1 copies of pay differ from the primary's" }
+      - eval_time: 10m
+        alertname: AckctlVerificationFailed
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: pay }
+            exp_annotations: { summary: The rows of pay cannot be compared; its primary may be damaged }
+      - { eval_time: 20m, alertname: AckctlCopiesDiffer }
+      - { eval_time: 20m, alertname: AckctlVerificationFailed }
+
   - name: a certificate alerts 30 days ahead, while any controller still uses it
     interval: 1m
     input_series:

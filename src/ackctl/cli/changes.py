@@ -95,7 +95,10 @@ def submit_change(
         for problem in find_unmet_results(client, request, generations[status.name], status)
     ]:
         raise CommandFailedError("\n".join(problems))
-    click.echo(format_completion(ready, generations), err=as_json)
+    if isinstance(request, types.VerifyRequest) and not request.skip:
+        click.echo(render.format_verified_clusters(ready), err=as_json)
+    else:
+        click.echo(format_completion(ready, generations), err=as_json)
 
 
 @click.command("validate")
@@ -210,6 +213,9 @@ def resize_clusters(replica_field: dict[str, Any] | None, **arguments: Any) -> N
 @options.cluster_argument
 @click.argument("instance")
 @click.option("--to-host", metavar="HOST", help="The host of the new instance.")
+@click.option(
+    "--donor", metavar="INSTANCE", help="The copy to clone. The default avoids INSTANCE and its clones."
+)
 @change_options
 def replace_instance(cluster: str, **arguments: Any) -> None:
     """Add a new instance, then remove this one. Replacing the primary includes a switchover."""

@@ -24,6 +24,7 @@ _SECTIONS = {
         "apply": "changes.apply_fleet",
         "resize": "changes.resize_clusters",
         "replace": "changes.replace_instance",
+        "verify": "verify.verify_clusters",
         "switchover": "changes.request_switchover",
         "failover": "changes.order_failover",
         "restart": "lifecycle.restart_clusters",

@@ -36,6 +36,11 @@ def find_unmet_results(
         yield from _check_resize(client, request, generation, status)
     elif isinstance(request, types.ReplaceRequest):
         yield from _check_removals((request.instance,), status)
+    elif isinstance(request, types.VerifyRequest):
+        if (verification := status.verification) and not request.skip:
+            yield from (f"{name} differs: {detail}" for name, detail in verification.differences.items())
+            if verification.error:
+                yield f"the verification is incomplete: {verification.error}"
     elif isinstance(request, types.HoldRequest):
         if request.duration and all(item.name != request.instance for item in status.instances):
             yield f"{request.instance} was removed"

@@ -14,6 +14,7 @@ from ackctl.api.types import (
     UNKNOWN_ACK_COUNT,
     CloneStatus,
     ClusterStatus,
+    ComparisonStatus,
     Event,
     FleetResponse,
     HostDiskStatus,
@@ -21,6 +22,7 @@ from ackctl.api.types import (
     InstanceStatus,
     RetainedCopyStatus,
 )
+from ackctl.config.times import format_time
 from ackctl.config.units import format_duration, format_rate, format_size
 
 MAX_DETAILED_CLUSTERS = 10
@@ -133,6 +135,25 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
     return ", ".join(terms)
 
 
+def format_comparison(comparison: ComparisonStatus) -> str:
+    terms = [f"comparing {', '.join(comparison.tables) or 'all tables'} with {comparison.reference}"]
+    if comparison.total_bytes:
+        percentage = min(100, 100 * comparison.compared_bytes // comparison.total_bytes)
+        terms.append(
+            f"{percentage}% of {format_size(comparison.total_bytes)} at {format_rate(comparison.rate)}"
+        )
+    if comparison.remaining_seconds is not None:
+        terms.append(f"{format_duration(round(comparison.remaining_seconds))} left")
+    return ", ".join(filter(None, [*terms, comparison.blocker]))
+
+
+def format_verified_clusters(clusters: Sequence[ClusterStatus]) -> str:
+    """A pattern also selects deleted and released clusters, which the command skips."""
+    names = [cluster.name for cluster in clusters if cluster.state not in ("deleted", "released")]
+    subject = names[0] if len(names) == 1 else format_count(len(names), "cluster")
+    return f"{subject}: every replica equals the primary"
+
+
 def _format_cluster(cluster: ClusterStatus) -> str:
     spec = cluster.spec
     remaining = cluster.remaining_seconds
@@ -155,6 +176,8 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"(generation {cluster.generation})",
         f"  writes:   {_format_writes(cluster)}",
         *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
+        *([f"  verified: {format_time(cluster.verified_at)}"] if cluster.verified_at else []),
+        *([f"  verified: failed: {cluster.verification_error}"] if cluster.verification_error else []),
         format_table(header, map(_format_instance, cluster.instances), indent="  "),
         *map(format_retained_copy, cluster.retained_copies),
         *(f"  orphan:   {orphan.instance} on {orphan.host}" for orphan in cluster.orphans),
@@ -191,6 +214,8 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
     details = (
         format_clone(instance.name, instance.clone) if instance.clone else None,
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
+        instance.difference,
+        format_comparison(instance.comparison) if instance.comparison else None,
         "refuses readers" if instance.is_draining else None,
         instance.busy_with,
         instance.error,

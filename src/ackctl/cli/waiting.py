@@ -100,6 +100,10 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
 
 
 def _can_progress(cluster: ClusterStatus) -> bool:
+    """A requested verification also runs in a paused or blocked cluster."""
+    is_verifying = cluster.verification is not None and cluster.verification.finished_at is None
+    if is_verifying and any(instance.comparison for instance in cluster.instances):
+        return True
     is_stopped = cluster.is_paused or cluster.state in ("blocked", "paused")
     return not is_stopped and cluster.reason_code != "servers_unguarded"
 
@@ -108,7 +112,12 @@ def _get_progress_key(pending: Sequence[ClusterStatus]) -> object:
     if len(pending) > render.MAX_DETAILED_CLUSTERS:
         return "summary"
     return [
-        (cluster.name, cluster.state, cluster.reason_code, [instance.state for instance in cluster.instances])
+        (
+            cluster.name,
+            cluster.state,
+            cluster.reason_code,
+            [(item.state, bool(item.comparison)) for item in cluster.instances],
+        )
         for cluster in pending
     ]
 
@@ -126,6 +135,11 @@ def _format_progress(clusters: Sequence[ClusterStatus], pending: Sequence[Cluste
             f"  {instance.name}: {render.format_clone(instance.name, instance.clone)}"
             for instance in cluster.instances
             if instance.clone
+        )
+        lines += (
+            f"  {instance.name}: {render.format_comparison(instance.comparison)}"
+            for instance in cluster.instances
+            if instance.comparison
         )
     return "\n".join(lines)
 

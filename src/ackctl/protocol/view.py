@@ -102,10 +102,11 @@ class ClusterView(ClusterEvidence):
         is_candidate = instance.added_generation > 1 and not self.is_acker(instance)
         if is_candidate and instance.placement.zone == self._saturated_zone:
             return False
-        return eligibility.may_ack(self.record, instance, self._sound_acker_count if instance.defect else 0)
+        return eligibility.may_ack(self.record, instance, self.sound_acker_count if instance.defect else 0)
 
     @functools.cached_property
-    def _sound_acker_count(self) -> int:
+    def sound_acker_count(self) -> int:
+        """The working ackers that have no defect."""
         return sum(
             self.is_acker(replica) and not (replica.defect or self.has_acker_failed(replica))
             for replica in self.replicas

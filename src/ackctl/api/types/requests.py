@@ -158,6 +158,22 @@ class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
 class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
     instance: Name
     to_host: Name | None = None
+    donor: Annotated[
+        Name | None,
+        Meta(description="The default is neither `instance` nor a clone of it, while another copy exists."),
+    ] = None
+
+
+class VerifyRequest(ClusterChange, frozen=True, kw_only=True):
+    """A request during a verification extends it. `ClusterStatus.verification` has the result."""
+
+    tables: Annotated[
+        tuple[Annotated[str, Meta(min_length=1, max_length=200)], ...],
+        Meta(max_length=64, description="Each is `SCHEMA.TABLE`, or `TABLE` in any schema. Empty is all."),
+    ] = ()
+    skip: Annotated[
+        bool, Meta(description="Ends the pending comparisons. The current change proceeds without any.")
+    ] = False
 
 
 class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):

@@ -59,6 +59,29 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     ] = None
 
 
+class ComparisonStatus(Struct, frozen=True, kw_only=True):
+    reference: Annotated[str, Meta(description="The instance with which the rows are compared.")]
+    cause: str
+    tables: Annotated[tuple[str, ...], Meta(description="Empty for all tables.")] = ()
+    compared_bytes: int = 0
+    total_bytes: int = 0
+    rate: float = 0.0
+    remaining_seconds: float | None = None
+    blocker: Annotated[str | None, Meta(description="Why the comparison makes no progress.")] = None
+
+
+class VerificationStatus(Struct, frozen=True, kw_only=True):
+    """The last verification that a command or `verify_interval` has requested."""
+
+    requested_at: float
+    finished_at: float | None = None
+    tables: Annotated[tuple[str, ...], Meta(description="Empty for all tables.")] = ()
+    differences: Annotated[
+        dict[str, str], Meta(description="For each copy that differs, the tables and key ranges.")
+    ] = {}
+    error: Annotated[str | None, Meta(description="Why some rows were not compared.")] = None
+
+
 class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
     total_size: int
     data_growth_rate: int
@@ -113,6 +136,13 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     disk: InstanceDiskStatus | None = None
     clone: CloneStatus | None = None
     replacement_cause: str | None = None
+    verified_at: Annotated[
+        float | None, Meta(description="When a comparison last found all its rows equal. None if never.")
+    ] = None
+    comparison: ComparisonStatus | None = None
+    difference: Annotated[
+        str | None, Meta(description="The tables and key ranges in which a `diverged` copy differs.")
+    ] = None
     error: str | None = None
 
 
@@ -196,6 +226,13 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     ] = None
     controller: Annotated[
         str | None, Meta(description="The controller that owns the cluster. None if it did not answer.")
+    ] = None
+    verified_at: Annotated[
+        float | None, Meta(description="The oldest `verified_at` of its replicas. None if one has none.")
+    ] = None
+    verification: VerificationStatus | None = None
+    verification_error: Annotated[
+        str | None, Meta(description="Why no rows are compared until the next `verify` or promotion.")
     ] = None
     instances: tuple[InstanceStatus, ...] = ()
     retained_copies: tuple[RetainedCopyStatus, ...] = ()

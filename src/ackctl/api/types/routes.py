@@ -36,6 +36,7 @@ from ackctl.api.types.requests import (
     SkipWaitRequest,
     SwitchoverRequest,
     UncordonRequest,
+    VerifyRequest,
     WaitRequest,
 )
 from ackctl.api.types.responses import (
@@ -71,6 +72,7 @@ FLEET = Route("GET", "/v1/fleet", Request, FleetResponse, "Get hosts, controller
 APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts, clusters and limits")
 RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
+VERIFY = Route("POST", "/v1/verify", VerifyRequest, ChangeResponse, "Compare the rows of the copies")
 SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
@@ -107,6 +109,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     APPLY,
     RESIZE,
     REPLACE,
+    VERIFY,
     SWITCHOVER,
     FAILOVER,
     HOLD,

@@ -39,6 +39,15 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         lambda cluster: None if cluster.writes == "unknown" else cluster.writes in api.OUTAGE_STATES,
     ),
     "discarded_copies": ("Failed clones and unusable copies so far", lambda cluster: cluster.discard_count),
+    "diverged_copies": (
+        "Copies whose rows differ from the primary's",
+        lambda cluster: sum(instance.difference is not None for instance in cluster.instances),
+    ),
+    "verified_timestamp_seconds": (
+        "Since when every replica's rows have been found equal, or 0",
+        lambda cluster: cluster.verified_at or 0,
+    ),
+    "verification_failed": ("1 if rows cannot be compared", lambda cluster: bool(cluster.verification_error)),
     "declared_replicas": ("Replicas in the spec", lambda cluster: cluster.spec.replicas),
     "serving_replicas": (
         "Replicas that are caught up and accept readers",
@@ -60,6 +69,11 @@ _CLONE_GAUGES: dict[str, tuple[str, Callable[[api.CloneStatus], float]]] = {
     "bytes_per_second": ("The measured rate", lambda clone: clone.rate),
     "limit_bytes_per_second": ("The limit that the throttle has set", lambda clone: clone.rate_limit),
     "attempt": ("The number of the current attempt, from 1", lambda clone: clone.attempt),
+}
+_COMPARISON_GAUGES = {
+    "compared_bytes": ("Bytes that the comparison of rows has covered", "compared_bytes"),
+    "size_bytes": ("Bytes that it has to cover", "total_bytes"),
+    "bytes_per_second": ("Its measured rate", "rate"),
 }
 _HOST_GAUGES: dict[str, tuple[str, Callable[[api.HostStatus], float]]] = {
     "reachable": ("1 if this controller hears from the host's agent", lambda host: host.is_reachable),
@@ -167,6 +181,13 @@ class SnapshotCollector(Collector):
                 description,
                 ("cluster", "replica"),
                 ((labels, get_clone_value(clone)) for labels, clone in clones),
+            )
+        for name, (description, field) in _COMPARISON_GAUGES.items():
+            yield _create_gauge(
+                f"comparison_{name}",
+                description,
+                ("cluster", "replica"),
+                ((labels, getattr(i.comparison, field)) for labels, i in instances if i.comparison),
             )
         for name, (description, get_host_value) in _HOST_GAUGES.items():
             yield _create_gauge(

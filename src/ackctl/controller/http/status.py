@@ -18,6 +18,11 @@ from ackctl.api.types import (
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
+from ackctl.controller.http.verification_status import (
+    create_comparison_status,
+    create_verification_status,
+    get_verification_time,
+)
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
 from ackctl.controller.monitoring.switchover import is_switching_over
@@ -131,6 +136,9 @@ def create_cluster_status(
         incident_times=cluster.incident_times or {},
         queue_position=min(map(resources.get_position, cluster.queued_clones), default=None),
         controller=controller,
+        verified_at=get_verification_time(record),
+        verification=create_verification_status(record),
+        verification_error=record.verification_error,
         retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),
         orphans=tuple(OrphanStatus(orphan.instance, orphan.host) for orphan in record.orphans),
         instances=tuple(
@@ -195,6 +203,9 @@ def _create_instance_status(
         clone=_create_clone_status(instance, observation, queued_clone, stalled_seconds),
         disk=disk,
         replacement_cause=instance.replacement_cause,
+        verified_at=instance.rows.verified_at,
+        comparison=create_comparison_status(instance, observation),
+        difference=instance.rows.difference.detail if instance.rows.difference else None,
         error=observation.error
         or (observation.clone.error if observation.clone else None)
         or instance.clone_error,

@@ -66,7 +66,12 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
         has_returned = instance is view.primary or view.is_ready(instance)
         if instance.is_leaving:
             is_usable = not instance.is_defective and view.get_live_observation(instance)
-            if is_usable and (not view.has_ack_quorum() or (is_short and cause is None)):
+            # A diverged acker counts in no proof, so the removal could not finish.
+            is_needed = not view.has_ack_quorum() or (
+                view.sound_acker_count < view.record.ack_count
+                and any(item.rows.difference for item in view.replicas)
+            )
+            if is_usable and (is_needed or (is_short and cause is None)):
                 yield CancelRemoval(instance.name)
         elif cause is None and is_draining:
             yield ScheduleReplacement(instance.name, ReplacementCause.DRAINED)

@@ -126,8 +126,10 @@ class FinishVerification(Step, frozen=True):
     error: str | None = None
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        for name in record.instances:
+        for name, instance in record.instances.items():
             record = _drop_checks(record, name, lambda check: check.cause is CheckCause.REQUEST)
+            if instance.rows.comparison and instance.rows.comparison.check.cause is CheckCause.REQUEST:
+                record = _end_comparison(record, name, now)
         if record.verification and not record.verification.tables:
             record = replace(record, full_verification_at=now)
         return _update_verification(

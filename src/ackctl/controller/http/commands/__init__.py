@@ -25,6 +25,7 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.DELETE_ORPHAN, recovery.handle_delete_orphan),
         _bind_handler(api.RESIZE, clusters.handle_resize),
         _bind_handler(api.REPLACE, clusters.handle_replace),
+        _bind_handler(api.VERIFY, clusters.handle_verify),
         _bind_handler(api.SWITCHOVER, clusters.handle_switchover),
         _bind_handler(api.FAILOVER, clusters.handle_failover),
         _bind_handler(api.HOLD, clusters.handle_hold),

@@ -40,8 +40,20 @@ async def handle_replace(context: CommandContext, request: api.ReplaceRequest) -
         context.cache,
         "replace",
         request,
-        lambda record: commands.request_replacement(record, request.instance, request.to_host),
+        lambda record: commands.request_replacement(
+            record, request.instance, request.to_host, donor=request.donor
+        ),
     )
+
+
+async def handle_verify(context: CommandContext, request: api.VerifyRequest) -> list[Edit]:
+    def request_verification(record: ClusterRecord) -> ClusterRecord:
+        return commands.request_verification(record, frozenset(request.tables), time.time())
+
+    if request.skip and request.tables:
+        raise RequestError("invalid", "skip ends the comparisons of all tables, so it takes no table")
+    change = commands.waive_verification if request.skip else request_verification
+    return create_cluster_edits(context.cache, "verify", request, change)
 
 
 async def handle_switchover(context: CommandContext, request: api.SwitchoverRequest) -> list[Edit]:

@@ -112,6 +112,7 @@ function createInstanceCard(instance) {
   if (instance.is_draining) facts.push("refuses readers");
   if (instance.busy_with) facts.push(instance.busy_with);
   if (instance.replacement_cause) facts.push(`being replaced (${instance.replacement_cause})`);
+  if (instance.verified_at) facts.push(`verified ${new Date(instance.verified_at * 1000).toLocaleString()}`);
   const notes = [...instance.warnings, ...instance.differing_settings];
   if (instance.pending_options.length) notes.push(`pending until a restart: ${instance.pending_options.join(", ")}`);
   return createElement(
@@ -120,6 +121,8 @@ function createInstanceCard(instance) {
     createElement("div", { class: "title" }, createElement("strong", {}, instance.name), createBadge(state, instance.state)),
     createElement("div", { class: "muted" }, `${instance.host} · zone ${instance.zone}`),
     instance.clone ? createCloneProgress(instance) : createElement("div", {}, facts.join(" · ")),
+    instance.comparison && createComparisonProgress(instance.comparison),
+    instance.difference && createElement("div", { class: "error" }, instance.difference),
     instance.disk && createDiskUsage(instance),
     notes.map((note) => createElement("div", { class: "warning" }, note)),
     instance.error && createElement("div", { class: "error" }, instance.error),
@@ -141,6 +144,15 @@ function createCloneProgress({ name, clone }) {
       ? createElement("div", {}, clone.total_bytes ? `${formatSize(clone.rate)}/s${remaining}` : "no progress reported")
       : createElement("div", { class: "error" }, `stalled for ${formatDuration(Math.round(clone.stalled_seconds))}`),
     clone.link_bytes > 0 && createElement("div", { class: "muted" }, sent),
+  ];
+}
+
+function createComparisonProgress(comparison) {
+  const remaining = comparison.remaining_seconds === null ? "" : `, ${formatDuration(Math.ceil(comparison.remaining_seconds))} left`;
+  return [
+    createElement("progress", { value: comparison.compared_bytes, max: comparison.total_bytes || 1 }),
+    createElement("div", {}, `comparing ${comparison.tables.join(", ") || "all tables"} with ${comparison.reference}${remaining}`),
+    comparison.blocker && createElement("div", { class: "warning" }, comparison.blocker),
   ];
 }
 

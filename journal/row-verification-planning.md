@@ -1,0 +1,42 @@
+# When rows are verified, and what a difference causes
+
+## Problem
+
+With a balance changed on one replica under `sql_log_bin = 0`, `ackctl replace` of that replica cloned it and reported `ready`. The same replica served,
+donated and was the default switchover target. Every proof compared GTID sets, which were equal.
+
+A comparison of 2 TB takes 83 minutes at the 400 MB/s that plans assume, so the question is which operations pay for one.
+
+## Which operations wait
+
+| Option | Cost | Result |
+|---|---|---|
+| Verify every clone before it counts | One comparison in each growth and repair | Rejected: a repair would leave a cluster without its spare acker for longer. |
+| Verify only before fewer than K verified replicas would remain | None for a growth and a shrink | Chosen for removals. |
+| For a primary's replacement, compare only the new copies, with any verified replica | One comparison | Rejected: a wrong original replica counts as verified, equals its own clone and is promoted, and the right primary goes. |
+| For a primary's replacement, compare every replica that stays | The existing replicas are compared during the clone, so one comparison follows it | Chosen. |
+
+A removal's reference is the replica that leaves, and never the clone's donor: equality with the donor shows nothing about the donor.
+
+A cluster's first copies and an upgraded fleet's members count as verified. Otherwise the first shrink of each of 400 clusters would wait, and nothing
+better exists to compare them with than each other.
+
+## Which copy is right
+
+A difference from the primary does not show which side is wrong. A majority of replicas does not either, because clones share their donor's faults. A diverged
+copy is therefore given up only if a replica that is no clone of the primary equals it in the same tables, or by an operator. It is rebuilt at once in either
+case, since a cluster whose replicas have all diverged cannot fail over.
+
+## Whether a diverged replica acks
+
+The first design let it ack until its replacement did. At K=1 a write can then reach only that replica, and rule 9 has no candidate that holds it. That would last
+for the 3 hours of a clone. It now stays attached, and acks only while fewer than K others do. `tests/model/test_rows.py` has both directions.
+
+## What the model checker found
+
+- **An endless rebuild.** With a wrong primary, each diverged replica was replaced by a clone of a replica that had not been compared yet. That clone diverged in
+  turn, after it had donated the next one. 3 of the first 40 schedules never ended. A replica with a pending suspicion no longer donates.
+- **A removal that could not finish.** The only remaining acker diverged after another replica was detached. It counts in no proof, and the leaving replica kept the
+  only free host. Such a removal is now cancelled.
+
+The model runs a comparison in one step, so it does not cover changes of the reference in the middle of one.
