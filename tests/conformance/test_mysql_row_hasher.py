@@ -163,13 +163,17 @@ async def test_ranges_cover_each_row_once_and_use_the_index(series_cluster):
                 "WHERE variable_name IN ('Handler_read_next', 'Handler_read_prev')"
             )
             whole = await reader.hash_range(entry.table, KeyRange())
+            bounds = itertools.pairwise([None, *await reader.guess_split_keys(entry.table, 5), None])
+            stripes = [await reader.hash_range(entry.table, KeyRange(*keys)) for keys in bounds]
+        assert sum(int(item.checksum) for item in stripes) == int(whole.checksum), entry
         assert sum(item.row_count for item in hashes) == whole.row_count == row_count, entry
         assert sum(int(item.checksum) for item in hashes) == int(whole.checksum), entry
         assert read_count < 4 * row_count, (entry, read_count)
         assert len(ranges) > (1 if entry.table.index else 10), entry
 
 
-async def test_a_changed_row_is_found_in_each_shape_of_table(mysql_cluster, small_chunks):
+async def test_a_changed_row_is_found_in_each_shape_of_table(mysql_cluster, small_chunks, monkeypatch):
+    monkeypatch.setattr(comparison, "MIN_STRIPE_SIZE", 4096)
     primary, replica = await start_copies(mysql_cluster)
     schema = "a`b.%s'c\\ é"
     await primary.execute_as_root(f"CREATE DATABASE {quote_name(schema)}")

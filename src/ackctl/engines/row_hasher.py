@@ -92,6 +92,10 @@ class RowReader(ABC):
     async def find_range_end(self, table: Table, key_range: KeyRange, row_count: int) -> Key | None:
         """Return a key that divides the range after `row_count` rows or a few times as many, or None."""
 
+    async def guess_split_keys(self, table: Table, part_count: int) -> list[Key]:
+        """Return, in order and without a scan, keys that may divide `table` into `part_count` equal parts."""
+        return []
+
     @abstractmethod
     async def hash_range(self, table: Table, key_range: KeyRange) -> RangeHash: ...
 

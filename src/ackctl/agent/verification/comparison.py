@@ -22,6 +22,8 @@ CHUNK_DURATION = 0.05
 FIRST_CHUNK_SIZE = 1024**2
 FIRST_CHUNK_ROW_COUNT = 1000
 MAX_CHUNK_ROW_COUNT = 500_000
+MIN_STRIPE_SIZE = 32 * 1024**2
+"""The search for the ends of chunks is sequential within a stripe, and does most of the reads from disk."""
 MAX_REST = 5.0
 SHARE_POLL_INTERVAL = 0.25
 RETRY_DELAY = 0.05
@@ -197,8 +199,17 @@ class Comparison:
         first_count = min(FIRST_CHUNK_ROW_COUNT, FIRST_CHUNK_SIZE * entry.row_count // max(1, entry.size))
         return self._row_counts.get(entry.table) or first_count or FIRST_CHUNK_ROW_COUNT
 
+    async def _split_into_stripes(self, pair: SnapshotPair, chunk: Chunk) -> None:
+        if (stripe_count := min(self._own.max_reader_count, chunk.size // MIN_STRIPE_SIZE)) > 1:
+            keys = await pair.guess_split_keys(chunk.entry.table, stripe_count)
+            for index, key in reversed(list(enumerate(keys, 1))):
+                self._checkpoint.split_chunk(chunk, key, chunk.entry.size * index // (len(keys) + 1))
+            self._wake_lanes()
+
     async def _compare_chunk(self, pair: SnapshotPair, chunk: Chunk) -> None:
         checkpoint, entry, row_count = self._checkpoint, chunk.entry, self._get_row_count(chunk)
+        if chunk.key_range == KeyRange():
+            await self._split_into_stripes(pair, chunk)
         asks_reference = chunk in self._failed_chunks
         if key := await pair.find_range_end(
             entry.table, chunk.key_range, row_count, asks_reference=asks_reference

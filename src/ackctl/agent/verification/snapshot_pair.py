@@ -59,6 +59,9 @@ class SnapshotPair:
         self._reference = reference
         self.gtid_set = gtid_set
 
+    async def guess_split_keys(self, table: Table, part_count: int) -> list[Key]:
+        return await self._own.guess_split_keys(table, part_count)
+
     async def find_range_end(
         self, table: Table, key_range: KeyRange, row_count: int, *, asks_reference: bool = False
     ) -> Key | None:

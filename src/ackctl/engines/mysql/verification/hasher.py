@@ -115,6 +115,15 @@ class MysqlRowReader(RowReader):
                 return None if key in (key_range.lower, key_range.upper) else key
         return None
 
+    async def guess_split_keys(self, table: Table, part_count: int) -> list[Key]:
+        _, scan = await self._plan_scan(table, KeyRange())
+        if scan is None or (query := scan.format_extremes_query()) is None:
+            return []
+        (row,) = await self._read_table(table, query)
+        return (
+            [] if row["lowest"] is None else scan.interpolate_keys(row["lowest"], row["highest"], part_count)
+        )
+
     async def hash_range(self, table: Table, key_range: KeyRange) -> RangeHash:
         digest, scan = await self._plan_scan(table, key_range)
         if scan is None:

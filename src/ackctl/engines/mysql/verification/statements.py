@@ -13,11 +13,12 @@ from ackctl.engines.row_hasher import Key, KeyRange, Table
 
 MAX_KEY_TEXT_LENGTH = 64
 
-_EXACT_NUMBER_TYPES = frozenset({"tinyint", "smallint", "mediumint", "int", "bigint", "decimal", "year"})
+_INTEGER_TYPES = frozenset({"tinyint", "smallint", "mediumint", "int", "bigint"})
+_INTERPOLATED_TYPES = _INTEGER_TYPES | {"binary", "varbinary"}
 _FLOAT_TYPES = frozenset({"float", "double"})
 _ORDINAL_TYPES = frozenset({"enum", "set", "bit"})
 _TIME_TYPES = frozenset({"date", "time", "datetime", "timestamp"})
-_NUMBER_TYPES = _EXACT_NUMBER_TYPES | _FLOAT_TYPES | _ORDINAL_TYPES
+_NUMBER_TYPES = _INTEGER_TYPES | _FLOAT_TYPES | _ORDINAL_TYPES | {"decimal", "year"}
 _NUMBER_PATTERN = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-]?[0-9]+)?")
 
 
@@ -167,6 +168,24 @@ class Scan(NamedTuple):
             f"SELECT {values} FROM {self.source} WHERE {interval} AND {upper} "
             f"{_format_order(parts[index:]) if is_ordered else ''} LIMIT 1 OFFSET {row_count - 1:d}"
             for index, interval in reversed(list(enumerate(intervals)))
+        ]
+
+    def format_extremes_query(self) -> str | None:
+        """Return None unless values can be interpolated in the first key part."""
+        if not self.key_parts or (column := self.key_parts[0].column).data_type not in _INTERPOLATED_TYPES:
+            return None
+        name = quote_name(column.name)
+        return f"SELECT MIN({name}) AS lowest, MAX({name}) AS highest FROM {self.source}"
+
+    def interpolate_keys(self, lowest: int | bytes, highest: int | bytes, part_count: int) -> list[Key]:
+        first, last = (
+            value if isinstance(value, int) else int.from_bytes(value[:8].ljust(8, b"\0"))
+            for value in (lowest, highest)
+        )
+        numbers = {first + (last - first) * index // part_count for index in range(1, part_count)}
+        return [
+            self.create_key([(str(number).encode() if isinstance(lowest, int) else number.to_bytes(8)).hex()])
+            for number in sorted(numbers, reverse=self.key_parts[0].is_descending)
         ]
 
     def create_key(self, values: Sequence[str | None]) -> Key:
