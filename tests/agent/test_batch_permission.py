@@ -17,7 +17,7 @@ SOURCE = Peer("primary", "", "")
 
 @pytest.fixture
 def source(monkeypatch):
-    observation = SimpleNamespace(purged_set=EMPTY_GTID_SET)
+    observation = SimpleNamespace(purged_set=EMPTY_GTID_SET, connected_acker_count=2)
     fetch_observation = mock.AsyncMock(return_value=observation)
     monkeypatch.setattr("ackctl.agent.replica.batch_permission.fetch_observation", fetch_observation)
     monkeypatch.setattr(ReplicaMonitor, "_measure_clock_offset", mock.AsyncMock())
@@ -27,7 +27,8 @@ def source(monkeypatch):
 @pytest.fixture
 def instance(tmp_path, source):
     engine = mock.AsyncMock(context=SimpleNamespace(runtime_directory=tmp_path))
-    return SimpleNamespace(engine=engine, configuration=SimpleNamespace(is_held=False))
+    state_file = mock.Mock(**{"current.record_summary.spec.ack_count": 2})
+    return mock.Mock(engine=engine, configuration=SimpleNamespace(is_held=False), state_file=state_file)
 
 
 async def select_mode(monitor, instance, incarnation="first", lag=100.0, *, serving=False):
@@ -58,11 +59,16 @@ async def test_log_that_fills_no_gap_of_the_source_permits_batches(instance, sou
     assert await select_mode(ReplicaMonitor(instance), instance) is ApplierMode.BATCHES
 
 
-async def test_log_that_fills_a_gap_of_the_source_stays_whole_while_the_lag_falls(instance, source):
+@pytest.mark.parametrize(("acker_count", "final_mode"), [(2, ApplierMode.ORDERED), (1, ApplierMode.BATCHES)])
+async def test_log_that_fills_a_gap_stays_whole_unless_its_lag_rises_and_its_acks_are_needed(
+    instance, source, acker_count, final_mode
+):
+    source.connected_acker_count = acker_count
     source.purged_set, monitor = GtidSet.parse(f"{ORIGIN}:20-50"), ReplicaMonitor(instance)
     with mock.patch("ackctl.agent.replica.replica_monitor.time") as clock:
         modes = []
         for index, lag in enumerate((100.0, 90.0, 80.0, 85.0)):
             clock.monotonic.return_value = index * LAG_WINDOW
             modes.append(await select_mode(monitor, instance, lag=lag))
-    assert modes == [*3 * [ApplierMode.ORDERED], ApplierMode.BATCHES]
+    assert modes == [*3 * [ApplierMode.ORDERED], final_mode]
+    assert instance.add_notice.call_count == (final_mode is ApplierMode.ORDERED)

@@ -6,30 +6,14 @@ from unittest import mock
 from msgspec.structs import replace
 
 from ackctl.agent.provisioning.catch_up import CatchUpPacer
-from ackctl.agent.replica.batch_permission import LAG_WINDOW, BatchPermission
 from ackctl.agent.supervision import clients
 from ackctl.engines.interface import ClientSession
 from ackctl.protocol.configuration import Peer, ReplicaRole
-from ackctl.protocol.gtid import GtidSet
 from tests.agent.test_gate_policy import Primary
 from tests.agent.test_tail_pacing import get_slow_fraction, simulate_shared_disk
 from tests.support.known_issues import mark_known_issue
 
 SOURCE = Peer("db-1", "127.0.0.1:1", "127.0.0.1:1")
-
-
-@mark_known_issue("without batches, a catch-up that MySQL's applier cannot finish would never end")
-async def test_last_whole_log_stays_whole_although_the_lag_rises(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        "ackctl.agent.replica.batch_permission.fetch_observation",
-        mock.AsyncMock(return_value=SimpleNamespace(purged_set=GtidSet.parse("a:20-50"))),
-    )
-    permission = BatchPermission(mock.Mock(**{"engine.context.runtime_directory": tmp_path}))
-    status = SimpleNamespace(incarnation="b", applied_set=GtidSet.parse("a:1-100"), purged_set=GtidSet())
-    results = [
-        await permission.try_acquire(SOURCE, status, lag, now) for lag, now in ((100, 0), (110, LAG_WINDOW))
-    ]
-    assert results == [False, False]
 
 
 @mark_known_issue("rule 7 lowers K only behind a closed gate, which ends the waiting writes")

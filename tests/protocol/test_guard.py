@@ -235,6 +235,12 @@ PROMOTION_REFUSALS = [
         {"db-2": {"is_relay_log_damaged": True}},
     ),
     Refusal("db-2 is not fenced", [PROMOTE], FAILOVER[:2]),
+    Refusal("no mark refuses it", [replace(PROMOTE, has_final_log=True)], FAILOVER, {"db-1": None}),
+    Refusal(
+        "a step drops the marks",
+        [set_record(failover_marks=EMPTY_GTID_SET)],
+        [set_record(failover_marks=ERRANT_SET)],
+    ),
     Refusal(
         "the lease of the old primary",
         [PROMOTE],

@@ -7,7 +7,8 @@ import pytest
 
 from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab import faults
-from tests.support.scenario import assert_throughout
+from ackctl.lab.waiting import wait_until
+from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -81,3 +82,24 @@ def test_shrink_waits_for_a_backup_of_the_primary(start_scenario):
             assert_throughout(6, lambda: scenario.run_as_root(scenario.primary, LOCK_QUERY))
         scenario.wait_for_events("complete_resize")
         assert not scenario.finish()
+
+
+def test_hold_outlasts_a_hang_and_a_failover_that_needs_only_its_acks(start_scenario):
+    with start_scenario(rate=0.001, replicas=2, ack_floor=1, host_count=3) as scenario:
+        held, successor = scenario.replicas
+        scenario.fleet.run_command("hold", CLUSTER, held, "--wait")
+        scenario.run_as_root(held, "STOP REPLICA SQL_THREAD")
+        query = "SELECT COUNT(*) FROM app.single_write"
+        row_count = scenario.run_as_root(held, query)
+        assert scenario.write(scenario.primary) == SUCCESS
+        with scenario.inject(faults.Pause(held)):
+            scenario.wait_for_events("stop_acking")
+        wait_until(lambda: scenario.write(scenario.primary) == SUCCESS, "a write after the hang", TIMEOUT)
+
+        with scenario.inject(faults.PowerLoss(f"host:{scenario.primary}")):
+            wait_until(lambda: scenario.write(successor) == SUCCESS, "a write with the held acker", TIMEOUT)
+            assert scenario.run_as_root(held, query) == row_count
+            assert not scenario.get_events("hold_ended") + scenario.get_events("end_hold")
+            scenario.fleet.run_command("unhold", CLUSTER, held)
+            wait_until(lambda: scenario.run_as_root(held, query) > row_count, "the backlog", TIMEOUT)
+        scenario.experiment.load.start_burst(CLUSTER, 600, 10_000)

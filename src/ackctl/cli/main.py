@@ -36,6 +36,7 @@ _SECTIONS = {
         "skip-wait": "maintenance.skip_waits",
         "hold": "maintenance.hold_instance",
         "unhold": "maintenance.end_hold",
+        "resume-reader": "log_readers.resume_reader",
         "delete": "lifecycle.delete_cluster",
         "release": "lifecycle.release_cluster",
         "adopt": "adopt.adopt_clusters",

@@ -240,6 +240,14 @@ class Engine(ABC):
         """Record that the data includes these transactions, which no log of this instance has."""
         raise EngineError(f"{type(self).__name__} cannot add {gtid_set} to its applied set")
 
+    async def add_failover_marks(self, marks: GtidSet) -> None:
+        """Disconnect the log's readers other than members, and from now on refuse those that lack `marks`."""
+        raise EngineError(f"{type(self).__name__} cannot add the marks {marks}")
+
+    async def read_final_log_set(self, incarnation: str) -> GtidSet:
+        """Return `Observation.final_log_set` for the crashed `incarnation`."""
+        return GtidSet()
+
     async def abort_donor_sessions(self) -> None:
         """End what earlier clones of this instance have left on it."""
         return

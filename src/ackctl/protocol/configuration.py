@@ -233,6 +233,8 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The primary's agent closes their gates over the network, and retries until that succeeds."""
     detached_replicas: tuple[Predecessor, ...] | UnsetType = UNSET
     """Unhealthy replicas that the primary does not admit. Its agent closes their gates too."""
+    failover_marks: GtidSet | UnsetType = UNSET
+    """The agent adds them to the purged set before the instance gets a source or the primary's role."""
     disposition: Disposition | None = None
     is_ended: bool = False
     """The deletion or release can no longer be cancelled."""

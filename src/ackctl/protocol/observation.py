@@ -142,6 +142,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     applied_set: GtidSet = EMPTY_GTID_SET
     purged_set: GtidSet = EMPTY_GTID_SET
     """Applied, but not available from this instance's log."""
+    failover_marks: GtidSet = EMPTY_GTID_SET
+    """The instance refuses a reader of its log that lacks one of these. The other sets omit them."""
     unapplied_no_op_set: GtidSet = EMPTY_GTID_SET
     """The part of `no_op_set` that is only in the relay log. `ClusterEvidence` derives it."""
     no_op_set: GtidSet = EMPTY_GTID_SET
@@ -240,6 +242,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The confirmed version at which the agent last released waiting commits locally."""
     is_recovery_deferred: bool = False
     """The process has crashed, and the agent awaits a `tail_order` before it starts the next."""
+    final_log_set: GtidSet = EMPTY_GTID_SET
+    """With `is_recovery_deferred`: its own GTIDs up to the end of its log. Empty if that end is unknown."""
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
     commit_statistics: CommitStatistics | None = None

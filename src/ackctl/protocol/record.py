@@ -406,6 +406,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     durability: Durability
     no_op_set: GtidSet = EMPTY_GTID_SET
     """Transactions that replicas have logged and that change no data. No copy needs to hold them."""
+    failover_marks: GtidSet = EMPTY_GTID_SET
+    """One GTID for each failover that may have discarded a commit which a reader of the log has."""
+    resumed_reader_count: int = 0
+    """How often an operator has been given `failover_marks` for a reader."""
     barrier_requested_at: float = 0.0
     """When the primary's configuration last changed."""
     barrier_generation: int = 0

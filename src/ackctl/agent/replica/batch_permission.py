@@ -17,7 +17,7 @@ MAX_EXIT_COUNT = 2
 SOURCE_REQUEST_INTERVAL = 1.0
 SOURCE_TIMEOUT = 3.0
 LAG_WINDOW = 60.0
-"""Seconds in which the engine's applier must reduce the lag, or else the log gets its gap."""
+"""Seconds in which the engine's applier must reduce the lag, if the cluster needs the replica's acks."""
 
 
 def fills_log_gap(status: EngineStatus, source_purged_set: GtidSet) -> bool:
@@ -39,6 +39,7 @@ class BatchPermission:
         self._requested_at = -math.inf
         self._window_start: tuple[float, float] | None = None
         """The time and the lag."""
+        self._is_wait_reported = False
 
     def end_catch_up(self) -> None:
         if self._may_have_file:
@@ -59,12 +60,24 @@ class BatchPermission:
             return True
         return False
 
+    async def _are_acks_needed(self, source: Peer) -> bool:
+        summary = self._instance.state_file.current.record_summary
+        observation = await fetch_observation(self._instance, source)
+        return bool(summary and observation and observation.connected_acker_count < summary.spec.ack_count)
+
     async def _should_keep_log(self, source: Peer, status: EngineStatus, lag: float, now: float) -> bool:
         """A rolling restart would otherwise leave no member from which a log reader can resume."""
         started_at, start_lag = self._window_start = self._window_start or (now, lag)
         if now - started_at >= LAG_WINDOW:
-            if lag >= start_lag:
+            if lag >= start_lag and await self._are_acks_needed(source):
                 return False
+            if lag >= start_lag and not self._is_wait_reported:
+                self._is_wait_reported = True
+                self._instance.add_notice(
+                    "batches_withheld",
+                    "its lag does not fall, but batches would leave a gap in a log that readers need; "
+                    "the catch-up waits for a lower write rate",
+                )
             self._window_start = (now, lag)
         if self._source_purged_set is None and now - self._requested_at >= SOURCE_REQUEST_INTERVAL:
             self._requested_at = now

@@ -26,6 +26,7 @@ from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
 from ackctl.agent.replica.receiver_progress import ReceiverProgress
 from ackctl.agent.replica.replica_monitor import ReplicaMonitor
 from ackctl.agent.replica.replication_repair import ReplicationRepair
+from ackctl.agent.storage.log_readers import add_failover_marks
 from ackctl.agent.storage.log_tail import (
     find_markers,
     needs_stop_for_demotion,
@@ -346,6 +347,8 @@ class IncarnationMonitor:
             # A backup cannot stop batches.
             await self._instance.engine.set_applier_mode(ApplierMode.ORDERED)
             status = await self._read_status()
+        if await add_failover_marks(self._instance, configuration.manifest, role, status):
+            status = await self._read_status()
         role = await self._catch_up_pacer.route_role(role)
         if await begin_prepared_demotion(self._instance, role, status):
             status = await self._read_status()
@@ -483,6 +486,7 @@ class IncarnationMonitor:
             held_set=status.held_set,
             applied_set=status.applied_set,
             purged_set=status.purged_set,
+            failover_marks=status.failover_marks or EMPTY_GTID_SET,
             no_op_set=status.no_op_set | self._marker_set,
             data_size=status.data_size,
             recovery_size=status.recovery_size,

@@ -15,6 +15,7 @@ from ackctl.agent.provisioning.donor_keys import fetch_donor_keys
 from ackctl.agent.provisioning.provisioner import provision_instance
 from ackctl.agent.storage.errant_export import export_errant_transactions
 from ackctl.agent.storage.final_status import read_final_status
+from ackctl.agent.storage.log_readers import read_final_log_set
 from ackctl.agent.storage.log_tail import cut_tail, examine_tail, is_recovery_deferred, track_commits
 from ackctl.agent.supervision.incarnation import IncarnationMonitor
 from ackctl.agent.supervision.release import observe_released_instance
@@ -197,7 +198,10 @@ class Supervisor:
             instance.add_notice("tail_not_cut", f"recovers with its unacknowledged transactions: {cause}")
             instance.state_file.interrupt_semi_sync_period()
             return False
-        instance.publish_observation(InstanceState.DOWN, is_recovery_deferred=True)
+        final_log_set = await read_final_log_set(instance)
+        instance.publish_observation(
+            InstanceState.DOWN, is_recovery_deferred=True, final_log_set=final_log_set
+        )
         await instance.wait_for_wakeup(CONTROLLER_POLL_INTERVAL)
         return True
 

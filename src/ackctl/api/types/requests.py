@@ -194,6 +194,14 @@ class HoldRequest(ClusterChange, frozen=True, kw_only=True):
     ]
 
 
+class ResumeReaderRequest(Change, frozen=True, kw_only=True):
+    """Fails with `conflict` if the reader has a transaction that the cluster lacks."""
+
+    cluster: Name
+    gtid_set: Annotated[str, Meta(description="All that the stopped reader has received.")]
+    dry_run: bool = False
+
+
 class SkipWaitRequest(ClusterChange, frozen=True, kw_only=True):
     """The current waits for clients and cache loads end. Later ones are not affected."""
 

@@ -408,6 +408,11 @@ class ChangeResponse(Struct, frozen=True, kw_only=True):
     ] = ()
 
 
+class ResumeReaderResponse(Struct, frozen=True, kw_only=True):
+    gtid_set: Annotated[str, Meta(description="The set with which the reader resumes.")]
+    missing_set: Annotated[str, Meta(description="The part of `gtid_set` that the request lacks.")]
+
+
 class AdoptServersResponse(Struct, frozen=True, kw_only=True):
     report: ImportReport
     result: Annotated[

@@ -27,6 +27,7 @@ from ackctl.api.types.requests import (
     Request,
     ResizeRequest,
     RestartRequest,
+    ResumeReaderRequest,
     ResumeRequest,
     ResumeRolloutRequest,
     RetireRequest,
@@ -45,6 +46,7 @@ from ackctl.api.types.responses import (
     EventsResponse,
     FleetResponse,
     HistoryResponse,
+    ResumeReaderResponse,
     StatusResponse,
     WaitResponse,
 )
@@ -77,6 +79,9 @@ SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, 
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
 SKIP_WAIT = Route("POST", "/v1/skip-wait", SkipWaitRequest, ChangeResponse, "End the waits for clients")
+RESUME_READER = Route(
+    "POST", "/v1/resume-reader", ResumeReaderRequest, ResumeReaderResponse, "Check a log reader"
+)
 ROTATE_PASSWORDS = Route(
     "POST", "/v1/rotate-passwords", RotatePasswordsRequest, ChangeResponse, "Replace the cluster's secret"
 )
@@ -114,6 +119,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     FAILOVER,
     HOLD,
     SKIP_WAIT,
+    RESUME_READER,
     RESTART,
     ROTATE_PASSWORDS,
     DELETE,

@@ -13,11 +13,13 @@ from ackctl.config.changes import KeyChange
 from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.capacity.resources import FleetResources
+from ackctl.controller.http import log_readers
 from ackctl.controller.http.commands import COMMAND_HANDLERS
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit, IdempotentRequest
 from ackctl.controller.http.queries import QueryService
+from ackctl.controller.http.selection import create_not_found_error
 from ackctl.controller.http.server_import import ServerImport
 from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_op_edit, list_drained_clusters
@@ -102,6 +104,23 @@ class ChangeService:
             self._cache, self._resources, api.Change(), actor, api.ADOPT_SERVERS.path
         )
         return await ServerImport(self._cache, self._agents, transaction, request).execute_request()
+
+    async def resume_reader(self, request: api.ResumeReaderRequest, actor: str) -> api.ResumeReaderResponse:
+        """A failover after the comparison adds a mark that the response lacks."""
+        reader_set, name = log_readers.parse_reader_set(request.gtid_set), request.cluster
+        await self._cache.catch_up(STORE_TIMEOUT)
+        clusters = self._cache.clusters.values
+        if name not in clusters or clusters[name].record.is_ended:
+            raise create_not_found_error("managed cluster", name, clusters.keys() - {name})
+        record = clusters[name].record
+        observations = (await self._queries.collect_observations([name]))[name]
+        marks = log_readers.find_missing_marks(record, observations, reader_set)
+        if marks and not request.dry_run:
+            transaction = IdempotentRequest(
+                self._cache, self._resources, request, actor, api.RESUME_READER.path
+            )
+            await log_readers.record_resumption(transaction, clusters, name, marks)
+        return api.ResumeReaderResponse(gtid_set=str(reader_set | marks), missing_set=str(marks))
 
     async def _preview_edits(
         self, transaction: IdempotentRequest, edits: Sequence[Edit]

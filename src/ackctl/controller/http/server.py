@@ -58,6 +58,8 @@ def create_api(
                 return _create_response(await query_handlers[route](request))
             caller = get_caller(http_request)
             actor, is_read_only = caller.identity, caller.role is Role.READ_ONLY
+            if isinstance(request, api.ResumeReaderRequest):
+                return _create_response(await changes.resume_reader(request, actor))
             if isinstance(request, api.AdoptServersRequest):
                 return _create_response(await changes.adopt_servers(request, actor))
             return _create_response(

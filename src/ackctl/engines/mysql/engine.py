@@ -58,7 +58,7 @@ from ackctl.engines.mysql.connection.sessions import (
 )
 from ackctl.engines.mysql.encryption import cloned_keys
 from ackctl.engines.mysql.formats import clone_files, keyring_file
-from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa
+from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa, readers
 from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
@@ -686,6 +686,14 @@ class MysqlEngine(Engine):
     async def add_purged_set(self, gtid_set: GtidSet) -> None:
         async with self._connection.control.acquire() as session:
             await session.execute("SET GLOBAL gtid_purged = %s; FLUSH LOCAL ENGINE LOGS", f"+{gtid_set}")
+
+    async def add_failover_marks(self, marks: GtidSet) -> None:
+        async with self._connection.control.acquire() as session:
+            await readers.add_failover_marks(session, marks)
+
+    async def read_final_log_set(self, incarnation: str) -> GtidSet:
+        log_base, keyring_path = self._get_log_base("log_bin"), self.context.keyring_path
+        return await asyncio.to_thread(readers.read_final_log_set, log_base, keyring_path, incarnation)
 
     async def abort_donor_sessions(self) -> None:
         async with self._connection.control.acquire() as session:

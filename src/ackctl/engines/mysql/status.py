@@ -36,6 +36,7 @@ from ackctl.engines.mysql.replica.space_wait import SPACE_WAIT_STATE, shorten_sp
 from ackctl.engines.mysql.replica.unsynced import UNSYNCED_OPTIONS
 from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD, ReplicaThreadCache
 from ackctl.engines.page_cache import read_polled_file
+from ackctl.protocol.failover_marks import exclude_failover_marks, select_failover_marks
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -199,8 +200,10 @@ class StatusReader:
         if may_commit_read_only:
             has_waiting_commits |= bool(await xa.list_running_statements(session))
             variables["gtid_executed"] = await session.read_value("SELECT @@global.gtid_executed")
-        applied_set = GtidSet.parse(variables["gtid_executed"])
+        applied_set = exclude_failover_marks(GtidSet.parse(variables["gtid_executed"]))
         purged_set = GtidSet.parse(variables["gtid_purged"])
+        failover_marks = select_failover_marks(purged_set)
+        purged_set -= failover_marks
         received_set = GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
         held_set = applied_set | received_set
         if not variables["read_only"]:
@@ -255,6 +258,7 @@ class StatusReader:
             held_set=held_set,
             applied_set=applied_set,
             purged_set=purged_set,
+            failover_marks=failover_marks,
             relay_log_set=received_set,
             no_op_set=self._no_op_reader.no_op_set,
             data_size=self._data_size,

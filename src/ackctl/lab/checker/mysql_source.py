@@ -17,6 +17,7 @@ from ackctl.engines.mysql.connection.sessions import connect_as_superuser
 from ackctl.lab.checker.evidence import ASYNC, AckCountChange, Checksums, FinalState, Incarnation, Receipt
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load.sessions import SESSION_ERRORS
+from ackctl.protocol.failover_marks import exclude_failover_marks
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 SAMPLE_INTERVAL = 0.05
@@ -36,7 +37,9 @@ SELECT @@server_uuid, @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_f
 
 
 async def read_applied_set(location: InstanceLocation) -> GtidSet:
-    return GtidSet.parse((await query_as_root(location, "SELECT @@global.gtid_executed"))[0][0])
+    return exclude_failover_marks(
+        GtidSet.parse((await query_as_root(location, "SELECT @@global.gtid_executed"))[0][0])
+    )
 
 
 async def read_checksums(location: InstanceLocation, database: str) -> Checksums:
@@ -125,7 +128,7 @@ class MysqlSampler:
                     is_gate_open=not is_offline,
                     connected_replica_count=replica_count,
                     ack_count=ack_count if is_semi_sync and not is_fence_count(ack_count) else ASYNC,
-                    held_set=GtidSet.parse(held_set),
+                    held_set=exclude_failover_marks(GtidSet.parse(held_set)),
                 )
                 self.record_sample(uuid, state, started, monotonic(), is_acker=bool(is_acker))
                 await asyncio.sleep(SAMPLE_INTERVAL)

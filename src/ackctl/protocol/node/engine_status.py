@@ -23,6 +23,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     held_set: GtidSet
     applied_set: GtidSet
     purged_set: GtidSet
+    failover_marks: GtidSet | None = None
+    """The other sets omit them. None if only members can read the engine's log."""
     relay_log_set: GtidSet = EMPTY_GTID_SET
     """What the receiver has written since the relay log was last discarded. A purge or restart keeps it."""
     no_op_set: GtidSet = EMPTY_GTID_SET

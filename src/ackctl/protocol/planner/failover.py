@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol import eligibility
 from ackctl.protocol.configuration import FENCED_ROLE
+from ackctl.protocol.log.readers import has_final_log
 from ackctl.protocol.observation import Exposure
 from ackctl.protocol.planner.candidates import lacks_cross_zone_replicas
 from ackctl.protocol.planner.decisions import Decisions, Timer
@@ -80,4 +81,6 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
         return
     elif isinstance(decision, Promote) and primary.member == view.record.primary:
         decision = replace(decision, may_primary_serve=view.may_primary_serve())
+    if isinstance(decision, Promote):
+        decision = replace(decision, has_final_log=has_final_log(view, decision.held_set))
     yield decision

@@ -43,6 +43,7 @@ def create_manifest(record: ClusterRecord) -> Manifest:
         primary=record.primary,
         checkpoint=record.durability.checkpoint,
         no_op_set=record.no_op_set,
+        failover_marks=record.failover_marks or UNSET,
         ack_count=record.ack_count,
         replica_count=record.spec.replicas,
         last_instance_number=record.last_instance_number,

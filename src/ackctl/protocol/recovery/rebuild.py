@@ -26,6 +26,8 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.defects import Defect, DefectKind
+from ackctl.protocol.failover_marks import add_failover_mark
+from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.reasons import ConflictingHistories, CreationUnconfirmed, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
@@ -104,8 +106,16 @@ def recover_cluster(
         *deleted_clusters,
         *(other.cluster_id for other in histories),
     }
+    recovered = recovery.create_record()
+    marks = record.failover_marks
+    for item in inventory.list_manifests():
+        marks |= item.failover_marks or EMPTY_GTID_SET
+    if manifest.primary and (len(histories) > 1 or (inventory.lost_hosts and not recovery.has_ack_quorum())):
+        # A reader can have commits of a history that is abandoned, or that only the lost hosts know.
+        marks = add_failover_mark(marks, recovered.cluster_id, recovered.version.epoch)
     return replace(
-        recovery.create_record(),
+        recovered,
+        failover_marks=marks,
         forced_epoch=manifest.forced_epoch if kept_history_id is None else 0,
         given_up_hosts=() if manifest.primary else tuple(sorted(inventory.lost_hosts)),
         earlier_terms=collect_terms(
@@ -205,9 +215,14 @@ class _Recovery:
             and (member.has_data or member.host not in self.inventory.entries)
         }
 
+    def has_ack_quorum(self) -> bool:
+        return bool(
+            self.acting_primary and serving.has_ack_quorum(self.acting_primary, self._list_followers())
+        )
+
     def require_highest_term(self) -> None:
         """Unless the primary has K ackers, any missing host may know a higher term."""
-        if self.acting_primary and serving.has_ack_quorum(self.acting_primary, self._list_followers()):
+        if self.has_ack_quorum():
             return
         finding = f"{self.record.name}: no primary with its ackers was found"
         if isinstance(self.record.mode, Recovering) and self.record.mode.needs_fleet_file:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, Predecessor, PrimaryRole, ReplicaRole, WriteMode
+from ackctl.protocol.failover_marks import add_failover_mark
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import CutTail, HoldTail, KeepTail
 from ackctl.protocol.record import ClusterRecord, Failover, Switchover
@@ -164,6 +165,8 @@ class Promote(Step, frozen=True):
     may_primary_serve: bool = False
     """The old primary's agent has reported neither its fence nor its exit."""
     unacknowledged_set: GtidSet = EMPTY_GTID_SET
+    has_final_log: bool = False
+    """In a failover: `held_set` has all that the old primary can have sent to a reader of its log."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         before = record
@@ -173,6 +176,9 @@ class Promote(Step, frozen=True):
         if predecessor := _find_unfenced_predecessor(record, self.may_primary_serve):
             record = record_updates.update_instance(record, predecessor.instance, pending_fence=predecessor)
         record = _order_tail_cut(record, self.held_set)
+        if record.failover and not self.has_final_log:
+            marks = add_failover_mark(record.failover_marks, record.cluster_id, record.version.epoch)
+            record = replace(record, failover_marks=marks)
         if record.primary and record.failover:
             # Also for a fenced primary: only a new version brings its agent the manifest with the successor.
             record = record_updates.configure_instance(record, record.primary.instance, role=FENCED_ROLE)

@@ -16,6 +16,7 @@ from ackctl.engines.mysql.connection.sessions import (
     StatementError,
 )
 from ackctl.engines.mysql.server.log_search import read_events_after_gtid
+from ackctl.protocol.failover_marks import exclude_failover_marks
 from ackctl.protocol.gtid import GtidSet
 
 IDLE_SESSION_COUNT = 2
@@ -58,7 +59,7 @@ class MarkerWriter:
             await session.execute("BEGIN")
             if not await session.read_value(_INSERT_MARKER, passes_read_only):
                 raise EngineError("cannot write a marker: read_only is ON")
-            gtid_set = GtidSet.parse(await session.read_value(_COMMIT_MARKER))
+            gtid_set = exclude_failover_marks(GtidSet.parse(await session.read_value(_COMMIT_MARKER)))
         except BaseException:
             session.close()
             raise

@@ -54,6 +54,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "established_ack_count": STEP | COMMAND | REBUILD,  # Rule 6
         "durability": STEP | REBUILD,
         "no_op_set": STEP | REBUILD,  # Rule 2
+        "failover_marks": STEP | REBUILD,  # Rule 21
+        "resumed_reader_count": COMMAND,
         "barrier_requested_at": STEP | REBUILD,  # Policy
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole, WriteMode
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log.readers import has_final_log
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, RequestedRemoval, RequestedReplacement
 from ackctl.protocol.safety.evidence import ClusterEvidence
@@ -37,6 +38,7 @@ def check_step(before: ClusterRecord, after: ClusterRecord, observations: Mappin
     _check_degradation(view, after)
     _check_write_start(view, after)
     _check_no_ops(view, after)
+    _check_marks(view, after)
     _check_syncs(view, after)
     _check_abandoned_set(view, after)
     if after.primary != before.primary:
@@ -191,6 +193,11 @@ def _check_degradation(view: ClusterEvidence, after: ClusterRecord) -> None:
         primary and not primary.is_gate_open and degradation.denied <= before.retiring,
         f"rule 7: the primary has not denied {sorted(degradation.denied)} behind a closed gate",
     )
+
+
+def _check_marks(view: ClusterEvidence, after: ClusterRecord) -> None:
+    dropped_marks = view.record.failover_marks - after.failover_marks
+    require(not dropped_marks, f"rule 21: a step drops the marks {dropped_marks}")
 
 
 def _check_no_ops(view: ClusterEvidence, after: ClusterRecord) -> None:
@@ -395,6 +402,10 @@ def _check_deposition(view: ClusterEvidence, after: ClusterRecord, candidate: In
     require(not after.failover, f"rule 9: the failover outlasts the promotion of {name}")
     require(candidate.configuration.role == FENCED_ROLE, f"rule 9: {name} is not fenced")
     require(not view.may_primary_hold_lease(), "rule 13: the lease of the old primary has not expired")
+    require(
+        after.failover_marks - before.failover_marks or has_final_log(view, after.durability.checkpoint),
+        f"rule 21: a reader of the log may have commits that {name} lacks, and no mark refuses it",
+    )
     old_primary_name = before.primary.instance if before.primary else name
     require(
         old_primary_name == name or after.instances[old_primary_name].configuration.role == FENCED_ROLE,

@@ -15,6 +15,7 @@ from msgspec import Struct
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.primary.scheduled_events.statuses import Event, EventVersion
+from ackctl.protocol.failover_marks import exclude_failover_marks
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.files import write_private_file
 
@@ -96,7 +97,7 @@ def find_coverage(
 
 
 async def read_executed_set(session: Session) -> GtidSet:
-    return GtidSet.parse(await session.read_value("SELECT @@global.gtid_executed"))
+    return exclude_failover_marks(GtidSet.parse(await session.read_value("SELECT @@global.gtid_executed")))
 
 
 async def read_last_commit_time(session: Session) -> int | None:
