@@ -28,6 +28,7 @@ class ClusterView(ClusterEvidence):
     def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
         super().__init__(record, observations)
         self.now = now
+        self._health_by_name: dict[str, Health] = {}
 
     def is_recovery_deferred(self, instance: InstanceRecord) -> bool:
         observation = self.observations.get(instance.name)
@@ -38,7 +39,10 @@ class ClusterView(ClusterEvidence):
         return instance.has_data or (self.primary is not None and self.is_in_first_recovery(instance))
 
     def get_health(self, instance: InstanceRecord) -> Health:
-        return assess_health(self, instance)
+        """Cached, because it compares GTID sets and most operations ask for it."""
+        if (health := self._health_by_name.get(instance.name)) is None:
+            health = self._health_by_name[instance.name] = assess_health(self, instance)
+        return health
 
     def is_healthy(self, instance: InstanceRecord) -> bool:
         return self.get_health(instance).state is HealthState.HEALTHY
