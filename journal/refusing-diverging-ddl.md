@@ -41,6 +41,9 @@ A table in a shared tablespace, and any table of a server without the guard. The
 | The primary reports an examined GTID set, and the election searches the candidates' logs beyond it | Not built. The set changes with every commit, and must outlive a controller. |
 | Each replica scans what it applies, and suspects itself (chosen) | The same code on every server. A fenced replica confirms its role only after that scan, and a suspect one is not elected. |
 
+A replica's own guard says nothing about its primary's, and the rolling restart after an upgrade restarts the primary last. The agent therefore gives each server
+a UUID of version 8, where MySQL uses version 1 and 0.5.0 version 4. Every GTID then shows whether its origin was started with a guard, with no new message or stored field.
+
 The first version read the tables and the tablespaces in two statements. A `DROP DATABASE` between them made five harmless statements suspect. One `UNION` reads both now.
 The scan also finds a GTID event near its offset by the end position in the header, so it no longer [reads the file from its start](log-scan-stalls-switchover.md).
 

@@ -1,6 +1,7 @@
 """An ALTER TABLE that the guard has not examined makes its table suspect, on the primary and on replicas."""
 
 import asyncio
+import uuid
 
 import pytest
 
@@ -26,8 +27,9 @@ def disable_periodic_checks(monkeypatch):
     monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 3600)
 
 
-@pytest.fixture
 def disable_guard(monkeypatch):
+    """Start servers as an agent before the guard did."""
+    monkeypatch.setattr("ackctl.engines.mysql.configuration.files.create_guarded_uuid", uuid.uuid4)
     spawn = ServerProcess.spawn
     monkeypatch.setattr(
         ServerProcess,
@@ -73,8 +75,8 @@ async def list_new_suspects(server, statements):
     return [suspect.table for suspect in server.engine.suspect_file.suspects]
 
 
-@pytest.mark.usefixtures("disable_guard")
-async def test_each_numbering_without_a_guard_is_suspected(series_cluster):
+async def test_each_numbering_without_a_guard_is_suspected(series_cluster, monkeypatch):
+    disable_guard(monkeypatch)
     (primary,) = await start_cluster(series_cluster)
     missed = [
         migration[-200:]
@@ -126,6 +128,21 @@ async def test_fenced_replica_suspects_a_numbering_that_its_lost_primary_has_not
     await primary.engine.stop()
     await replica.detach()
     assert await read_final_suspects(replica) == ["app.shared"]
+
+
+async def test_guarded_replica_suspects_a_numbering_from_an_unguarded_primary(mysql_cluster, monkeypatch):
+    """That is the state during the rolling restart after an upgrade or an adoption."""
+    with monkeypatch.context() as patch:
+        disable_guard(patch)
+        (primary,) = await start_cluster(mysql_cluster)
+    (replica,) = await mysql_cluster.start_copies(1)
+    await wait_for_first_check(replica)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"{SCHEMA}; {ALTER} {ADD}")
+    await replica.wait_until_applied(primary)
+    await primary.engine.stop()
+    await replica.detach()
+    assert await read_final_suspects(replica) == ["test.keyless"]
 
 
 async def test_running_alter_table_delays_no_fence_and_is_examined_at_its_end(series_cluster):

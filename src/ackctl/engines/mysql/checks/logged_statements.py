@@ -4,9 +4,10 @@ import os
 import re
 import struct
 from collections.abc import Iterator
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.server_uuids import is_guarded_uuid
 from ackctl.engines.mysql.formats.sql_tokens import split_tokens
 from ackctl.engines.mysql.log.log_tail import iterate_events
 
@@ -15,6 +16,13 @@ _ALTER_PATTERN = re.compile(rb"alter\s*(?:[-#/*]|table)")
 _GTID_HEADER_PATTERN = re.compile(rb"(?s)[\x21\x2a](?=.{4}.\0\0\0.{4})")
 """The type of a plain or tagged GTID event. The server ID, a size below 256 and the end position follow."""
 _SIZE_AND_END = struct.Struct("<II")
+
+
+class LoggedStatement(NamedTuple):
+    tokens: list[str]
+    default_schema: str
+    has_guarded_origin: bool
+    """The server that ran it for a client was started with a guard."""
 
 
 def _iterate_chunks(log: BinaryIO, start: int) -> Iterator[tuple[int, bytes]]:
@@ -40,18 +48,22 @@ def find_transaction_start(log: BinaryIO, start: int) -> int | None:
     return None
 
 
-def iterate_statements(log: BinaryIO, start: int, *, has_checksums: bool) -> Iterator[tuple[list[str], str]]:
-    """Yield the tokens and the default schema of each statement that ends after `start`."""
+def iterate_statements(log: BinaryIO, start: int, *, has_checksums: bool) -> Iterator[LoggedStatement]:
+    """Yield each statement that ends after `start`."""
     if (first_offset := find_transaction_start(log, start)) is None:
         return
+    has_guarded_origin = False
     for offset, event_type, size in iterate_events(log, first_offset):
-        if event_type == events.QUERY and start < offset + size:
+        if event_type == events.GTID:
+            log.seek(offset)
+            has_guarded_origin = is_guarded_uuid(events.GTID_BODY.unpack(log.read(events.GTID_BODY.size))[0])
+        elif event_type in events.OTHER_GTID_TYPES:
+            has_guarded_origin = False
+        elif event_type == events.QUERY and start < offset + size:
             log.seek(offset)
             body = log.read(size - events.CHECKSUM_SIZE * has_checksums)[events.QUERY_BODY_OFFSET :]
             schema, text = events.split_query(body)
             if text != b"BEGIN":
                 sql_mode, encoding = events.read_syntax_settings(body)
-                yield (
-                    split_tokens(text.decode(encoding, "replace"), sql_mode),
-                    schema.decode(errors="replace"),
-                )
+                tokens = split_tokens(text.decode(encoding, "replace"), sql_mode)
+                yield LoggedStatement(tokens, schema.decode(errors="replace"), has_guarded_origin)

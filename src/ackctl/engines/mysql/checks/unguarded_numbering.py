@@ -15,7 +15,11 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.checks.logged_statements import iterate_statements, may_have_alteration
+from ackctl.engines.mysql.checks.logged_statements import (
+    LoggedStatement,
+    iterate_statements,
+    may_have_alteration,
+)
 from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session
 from ackctl.engines.mysql.formats.log_files import get_header_size, open_log
 from ackctl.engines.mysql.formats.row_numbering import may_number_rows
@@ -67,11 +71,13 @@ class _Scan:
     has_moved_rows: bool = False
     """The rows of `tables` can be in other tables now."""
     is_complete: bool = True
+    is_guarded: bool = True
+    """Each of those statements is from a server with a guard."""
 
-    def add_statement(self, tokens: list[str], schema: str, *, has_lowercase_names: bool) -> None:
-        statement = parse_table_statement(tokens, schema)
+    def add_statement(self, logged: LoggedStatement, *, has_lowercase_names: bool) -> None:
+        statement = parse_table_statement(logged.tokens, logged.default_schema)
         if statement is None or statement.is_creation:
-            self.has_moved_rows |= bool(self.tables) and "".join(tokens[:1]).lower() == "rename"
+            self.has_moved_rows |= bool(self.tables) and "".join(logged.tokens[:1]).lower() == "rename"
             return
         name = ".".join(statement.table_name)
         name = name.lower() if has_lowercase_names else name
@@ -79,6 +85,7 @@ class _Scan:
             self.relocated_tables.add(name)
         if may_number_rows(statement):
             self.tables.add(name)
+            self.is_guarded &= logged.has_guarded_origin
         self.has_moved_rows |= bool(self.tables) and statement.moves_rows
 
 
@@ -194,7 +201,7 @@ class UnguardedNumberingCheck:
         async with self._session.acquire() as session:
             tables = await _read_tables(session)
         shared_tables = {name for name, is_shared in tables.items() if is_shared} | scan.relocated_tables
-        is_guarded = previous.is_guarded and position.is_guarded
+        is_guarded = scan.is_guarded and previous.is_guarded and position.is_guarded
         for table in _select_suspects(scan, tables, shared_tables if is_guarded else None):
             await asyncio.to_thread(self._suspect_file.add_suspect, table, _REASON, blocks_promotion=True)
 
@@ -209,12 +216,8 @@ class UnguardedNumberingCheck:
             try:
                 with open_log(path, self._keyring_path) as log:
                     if scan.tables or may_have_alteration(log, offset):
-                        for tokens, schema in iterate_statements(
-                            log, offset, has_checksums=server["has_checksums"]
-                        ):
-                            scan.add_statement(
-                                tokens, schema, has_lowercase_names=server["has_lowercase_names"]
-                            )
+                        for item in iterate_statements(log, offset, has_checksums=server["has_checksums"]):
+                            scan.add_statement(item, has_lowercase_names=server["has_lowercase_names"])
             except (EngineError, FileNotFoundError):
                 scan.is_complete = False
         return scan

@@ -47,6 +47,7 @@ from ackctl.engines.mysql.connection.sessions import (
     SUPERUSER_OPTION_FILE_NAME,
     read_login,
 )
+from ackctl.engines.mysql.formats.server_uuids import create_guarded_uuid
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.files import sync_directory, write_private_file
 
@@ -56,7 +57,8 @@ ERROR_LOG_NAME = "error.log"
 CERTIFICATE_NAME = "cluster.pem"
 KEY_NAME = "cluster.key"
 EARLIER_UUIDS_NAME = "earlier-uuids"
-EARLIER_UUID_COUNT = 3
+EARLIER_UUID_COUNT = 9
+"""Covers three starts, each of which can have two preparatory runs."""
 
 NATIVE_FOREIGN_KEYS = "innodb_native_foreign_keys"
 """New in 9.6. With OFF, REPLACE on a parent row deletes its child rows only on the replicas."""
@@ -302,7 +304,7 @@ def renew_server_uuid(context: InstanceContext) -> None:
         write_private_file(
             context.runtime_directory / EARLIER_UUIDS_NAME, " ".join(uuids[-EARLIER_UUID_COUNT:])
         )
-    text = f"[auto]\nserver-uuid={uuid.uuid4()}\n"
+    text = f"[auto]\nserver-uuid={create_guarded_uuid()}\n"
     write_private_file(path, text, is_durable=True)
 
 
