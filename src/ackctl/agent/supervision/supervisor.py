@@ -176,7 +176,9 @@ class Supervisor:
         self._deferral_deadline = None
         await instance.prepare_engine()
         await fetch_donor_keys(instance)
-        instance.position_file.verify_relay_log_end(await instance.engine.measure_relay_log_end())
+        # A preparatory run receives nothing, and the relay log was verified before it.
+        if not instance.engine.has_finished_preparatory_run():
+            instance.position_file.verify_relay_log_end(await instance.engine.measure_relay_log_end())
         try:
             await instance.engine.start()
         except OPERATION_ERRORS as error:
