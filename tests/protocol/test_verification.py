@@ -8,10 +8,12 @@ from ackctl.controller.preview import preview_changes
 from ackctl.controller.state.schema import StoredCluster, decode_value
 from ackctl.protocol import commands, steps
 from ackctl.protocol.findings import MAX_SUSPECT_COUNT, SuspectTable, append_suspect
+from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
 from ackctl.protocol.reasons import Converged, FailoverUnsafe
 from ackctl.protocol.status import get_cluster_state
 from ackctl.protocol.steps.verification import CompareRows
 from ackctl.protocol.verification import Difference, VerificationState
+from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 SUSPECT = SuspectTable(sequence=1, table="app.a", reason="test")
@@ -97,6 +99,32 @@ def test_comparison_keeps_its_number_when_its_reference_fails():
     resumed = cluster.record.instances["db-3"].configuration.verification
     assert (order.reference.instance, resumed.reference.instance) == ("db-2", "db-1")
     assert resumed.number == order.number
+
+
+def test_held_replica_does_not_keep_the_others_from_the_primary():
+    cluster = ComparedCluster()
+    cluster.run_command(commands.hold_instance, "db-2", 3600.0, cluster.now)
+    taken = cluster.run_command(commands.request_verification, frozenset(), cluster.now)
+    assert (list_comparisons(taken), cluster.record.verification.finished_at) == ([("db-3", "db-1")], None)
+
+
+def test_refused_request_ends_with_its_error():
+    cluster = ComparedCluster()
+    cluster.results["db-2"] = VerificationState.REFUSED
+    cluster.run_command(commands.request_verification, frozenset({"absent"}), cluster.now)
+    assert (cluster.record.verification.error, cluster.record.verification_error) == ("db-2: test", None)
+    assert isinstance(cluster.outcome.reason, Converged)
+
+
+def test_lost_agent_of_the_primary_starts_no_failover_that_has_no_candidate():
+    cluster = ComparedCluster()
+    cluster.reports["db-1"] = {"suspect_tables": (replace(SUSPECT, blocks_promotion=True),)}
+    cluster.results["db-2"] = VerificationState.RUNNING
+    assert can_failover_restore_writes(ClusterView(cluster.record, cluster.get_observations(), cluster.now))
+    cluster.run_for(1)
+    assert not can_failover_restore_writes(
+        ClusterView(cluster.record, cluster.get_observations(), cluster.now)
+    )
 
 
 def test_interval_repeats_the_verification():

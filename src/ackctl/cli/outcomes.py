@@ -37,10 +37,7 @@ def find_unmet_results(
     elif isinstance(request, types.ReplaceRequest):
         yield from _check_removals((request.instance,), status)
     elif isinstance(request, types.VerifyRequest):
-        if (verification := status.verification) and not request.skip:
-            yield from (f"{name} differs: {detail}" for name, detail in verification.differences.items())
-            if verification.error:
-                yield f"the verification is incomplete: {verification.error}"
+        yield from () if request.skip else _check_verification(client, request, status)
     elif isinstance(request, types.HoldRequest):
         if request.duration and all(item.name != request.instance for item in status.instances):
             yield f"{request.instance} was removed"
@@ -120,6 +117,22 @@ def _check_promotion(
         yield f"the result is unknown, because the event log no longer has the {command}"
     elif kind not in _PROMOTION_KINDS or target not in (None, status.primary):
         yield f"the {command} did not complete and the primary is {status.primary}"
+
+
+def _check_verification(
+    client: Client, request: types.VerifyRequest, status: types.ClusterStatus
+) -> Iterator[str]:
+    """The status can show an earlier or a later verification than that of `request`."""
+    events = _read_events_since(
+        client, status.name, ("verify", "finish_verification"), _match_request(request)
+    )
+    result = next((event.details for event in events if event.kind != "verify"), None)
+    if result is None:
+        yield "the result is unknown, because the event log has no end of the verification"
+        return
+    yield from (f"{name} differs: {detail}" for name, detail in result["differences"].items())
+    if result["error"]:
+        yield f"the verification is incomplete: {result['error']}"
 
 
 def _match_request(request: types.Change) -> Callable[[types.Event], bool]:

@@ -5,6 +5,7 @@ import operator
 from ackctl.protocol.observation import POSITION_FIELDS, STATISTIC_FIELDS, Observation
 from ackctl.protocol.reasons import CloneQueued, Cloning, Converged, Reason
 from ackctl.protocol.safety.invariant import Member
+from ackctl.protocol.verification_reasons import AwaitingVerification
 from ackctl.protocol.view import ClusterView
 
 FOREIGN_TRANSACTION_DELAY = 1.0
@@ -14,8 +15,8 @@ _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__
 
 
 def is_steady(view: ClusterView, reason: Reason) -> bool:
-    """Return whether no step waits for a position, as during a clone and its wait in the queue."""
-    if not isinstance(reason, CloneQueued | Cloning):
+    """Return whether no step waits for a position, as during a clone or a comparison of rows."""
+    if not isinstance(reason, AwaitingVerification | CloneQueued | Cloning):
         return isinstance(reason, Converged)
     barrier_set = view.primary_observation.barrier_set if view.primary_observation else None
     return barrier_set is not None and all(

@@ -130,8 +130,6 @@ def explain_switchover_wait(view: ClusterView, primary: InstanceRecord) -> Wait 
     """Return None if rule 20 permits a planned switchover. One that an operator orders removes no copy."""
     switchover, names = view.record.switchover, _list_doubtful_replicas(view)
     if switchover is None or switchover.is_automatic:
-        if primary.needs_repair:
-            return None
         checks = get_departure_checks(view)
         names += [name for name, check in checks.items() if check.cause is CheckCause.SWITCHOVER]
     return _explain_wait(view, "switchover", primary.name, names)

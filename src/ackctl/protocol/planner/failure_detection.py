@@ -1,6 +1,7 @@
 """When a failover starts. The controller's own loss of the primary is never sufficient."""
 
 from ackctl.protocol.configuration import WriteMode
+from ackctl.protocol.eligibility import may_promote
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.instance.health import is_configuration_unstored
 from ackctl.protocol.observation import InstanceState, Observation
@@ -137,4 +138,6 @@ def _has_replica_quorum(view: ClusterView) -> bool:
 
 def can_failover_restore_writes(view: ClusterView) -> bool:
     """Return whether the replicas alone can meet rule 9, and then `ack_floor`."""
-    return _has_replica_quorum(view) and len(_list_live_replicas(view)) > view.record.spec.ack_floor
+    replicas = _list_live_replicas(view)
+    has_candidate = any(map(may_promote, replicas))
+    return has_candidate and _has_replica_quorum(view) and len(replicas) > view.record.spec.ack_floor

@@ -34,6 +34,9 @@ from ackctl.protocol.steps.verification import (
 from ackctl.protocol.verification_reasons import CopiesDiffer, VerificationFailed, VerifyingSuspectTables
 from ackctl.protocol.view import ClusterView, get_peer
 
+MAX_COMPARED_LAG = 60.0
+"""Seconds. An agent does not wait for a copy that is further behind, and only reports a blocker."""
+
 _CAUSE_ORDER = list(CheckCause)
 
 
@@ -85,6 +88,12 @@ def _plan_request(view: ClusterView) -> Decisions:
         yield FinishVerification(differences | verification.differences, record.verification_error or error)
 
 
+def _is_unavailable(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Return whether the replica would hold up a comparison, and those that wait for its reference."""
+    is_stopped = view.is_past_grace_period(replica) or replica.configuration.is_held
+    return is_stopped or view.get_lag(replica) > MAX_COMPARED_LAG
+
+
 def _can_compare(view: ClusterView, replica: InstanceRecord) -> bool:
     role, observation = replica.configuration.role, view.get_live_observation(replica)
     return (
@@ -92,7 +101,7 @@ def _can_compare(view: ClusterView, replica: InstanceRecord) -> bool:
         and isinstance(role, ReplicaRole)
         and role.source is not None
         and observation is not None
-        and not view.is_past_grace_period(replica)
+        and not _is_unavailable(view, replica)
     )
 
 
@@ -136,8 +145,7 @@ def _plan_comparison(
     if not _is_useful(view, comparison, checks) if comparison else order:
         return CancelComparison(instance.name)
     if not checks or not _can_compare(view, instance):
-        is_failed = order and view.is_past_grace_period(instance)
-        return SuspendComparison(instance.name) if is_failed else None
+        return SuspendComparison(instance.name) if order and _is_unavailable(view, instance) else None
     check = comparison.check if comparison else checks[0]
     if order and _is_order_current(view, primary, order.reference.instance):
         return None
@@ -159,7 +167,7 @@ def _plan_comparison(
 
 def _is_order_current(view: ClusterView, primary: InstanceRecord, reference_name: str) -> bool:
     return reference_name == primary.name or any(
-        replica.name == reference_name and not (replica.defect or view.is_past_grace_period(replica))
+        replica.name == reference_name and not (replica.defect or _is_unavailable(view, replica))
         for replica in view.get_attachable_replicas()
     )
 

@@ -65,7 +65,8 @@ class StartClone(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[self.instance].clone_order is None:
             # No client has seen a write succeed before the first barrier passes.
-            rows = replace(record.instances[self.instance].rows, is_cloned=record.established_ack_count > 0)
+            rows = record.instances[self.instance].rows
+            rows = replace(rows, is_cloned=rows.is_cloned or record.established_ack_count > 0)
             for check in record.instances[self.order.donor.instance].rows.suspicions:
                 rows = rows.add_check(check)
             record = record_updates.update_instance(

@@ -139,7 +139,7 @@ def _check_switchover(view: ClusterEvidence, after: ClusterRecord) -> None:
     before, primary = view.record, view.primary
     if primary is None or before.switchover is None or before.failover or before.is_verification_waived:
         return
-    if after.primary != before.primary and after.primary and not primary.needs_repair:
+    if after.primary != before.primary and after.primary:
         target, evidence = before.instances[after.primary.instance], view.get_evidence(primary)
         is_recorded = evidence is not None and all(
             suspect.sequence <= primary.rows.suspect_sequence for suspect in evidence.suspect_tables
