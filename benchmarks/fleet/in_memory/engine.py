@@ -17,6 +17,7 @@ from ackctl.engines.interface import (
     LogTail,
     ProcessState,
 )
+from ackctl.engines.row_hasher import RowHasher, RowReader, TableEntry
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -24,6 +25,16 @@ from ackctl.transport.addresses import format_address
 from benchmarks.fleet.in_memory.state import EngineState, StateTable
 
 ACK_POLL_INTERVAL = 0.01
+
+
+class EmptyRowHasher(RowHasher):
+    max_reader_count = 1
+
+    async def list_tables(self) -> list[TableEntry]:
+        return []
+
+    async def open_reader(self) -> RowReader:
+        raise EngineError("the engine has no table")
 
 
 class InMemoryEngine(Engine):
@@ -41,6 +52,9 @@ class InMemoryEngine(Engine):
             state = replace(state, min_ack_count=ack_count)
         self._state = state
         self._table.write_state(state)
+
+    def get_row_hasher(self) -> RowHasher:
+        return EmptyRowHasher()
 
     def has_data_files(self) -> bool:
         return self._state.has_data

@@ -75,7 +75,14 @@ class SimRowHasher(RowHasher):
         self._closing_tasks: set[asyncio.Task[None]] = set()
 
     async def list_tables(self) -> list[TableEntry]:
-        size, row_count = await self._session.call_method("measure_table")
+        try:
+            size, row_count = await self._session.call_method("measure_table")
+        except EngineError as error:
+            if "unknown method" in str(error):
+                raise EngineError(
+                    f"{error}; `ackctl restart` gives it a process that can hash rows"
+                ) from error
+            raise
         return [TableEntry(TABLE, size, row_count)]
 
     async def open_reader(self) -> RowReader:
