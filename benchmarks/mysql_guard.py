@@ -12,6 +12,7 @@ import contextlib
 import re
 import statistics
 import tempfile
+import time
 from collections.abc import AsyncIterator
 from dataclasses import replace
 from pathlib import Path
@@ -26,6 +27,11 @@ from ackctl.lab.tools import find_program
 from benchmarks.engine_cluster import EngineCluster, Member
 
 THREAD_COUNTS = {"commits": 32, "temporary_tables": 8, "sort_files": 8, "spills": 2}
+APPLY_WORKLOAD = "xa_replica"
+"""The guard checks the replica's commits from then on, so it runs last."""
+XA_TRANSACTION = (
+    "XA START 'x'; INSERT INTO app.documents () VALUES (); XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'"
+)
 ROW_COUNT = 100_000
 OPTIONS = SMALL_FOOTPRINT_OPTIONS | {"innodb_buffer_pool_size": "512M", "innodb_redo_log_capacity": "256M"}
 SCHEMA = f"""
@@ -52,7 +58,7 @@ class EncryptedCluster(EngineCluster):
         values = {row["Variable_name"]: int(row["Value"]) for row in rows}
         return [values[name] for name in COUNTERS]
 
-    async def run_load(self, workload: str, seconds: int, rate: int = 0) -> tuple[float, float]:
+    async def _run_load(self, workload: str, seconds: int, rate: int = 0) -> tuple[float, float]:
         """Return transactions/s and p99 in milliseconds."""
         account = ensure_application_account(self.directory)
         process = await asyncio.create_subprocess_exec(
@@ -67,8 +73,23 @@ class EncryptedCluster(EngineCluster):
         output = (await process.communicate())[0].decode()
         if not (match := re.search(r"(?s)transactions: +\d+ +\((\S+) .*99th percentile: +(\S+)", output)):
             raise RuntimeError(f"sysbench failed: {output}")
-        await self._verify_and_empty_tables()
         return float(match[1]), float(match[2])
+
+    async def measure_load(self, workload: str, seconds: int, rate: int = 0) -> tuple[float, float]:
+        result = await self._run_load(workload, seconds, rate)
+        await self._verify_and_empty_tables()
+        return result
+
+    async def measure_apply_rate(self, seconds: int) -> float:
+        async with self.members[1].open_root_session() as session:
+            await session.execute("STOP REPLICA SQL_THREAD")
+            transaction_count = seconds * (await self._run_load("commits", seconds))[0]
+            started_at = time.monotonic()
+            await session.execute("START REPLICA SQL_THREAD")
+        await self.members[1].wait_for_position(self.primary)
+        apply_rate = transaction_count / (time.monotonic() - started_at)
+        await self._verify_and_empty_tables()
+        return apply_rate
 
     async def _verify_and_empty_tables(self) -> None:
         await self.members[1].wait_for_position(self.primary)
@@ -115,7 +136,7 @@ async def compare_workload(
     clusters: list[EncryptedCluster], workload: str, options: argparse.Namespace
 ) -> None:
     earlier_counters = await clusters[1].read_counters()
-    warm_up_rates = [(await cluster.run_load(workload, options.seconds))[0] for cluster in clusters]
+    warm_up_rates = [(await cluster.measure_load(workload, options.seconds))[0] for cluster in clusters]
     counters = zip(COUNTERS, await clusters[1].read_counters(), earlier_counters, strict=True)
     event_count = warm_up_rates[1] * options.seconds
     shares = (f"{name} {(later - earlier) / event_count:.2f}" for name, later, earlier in counters)
@@ -125,20 +146,38 @@ async def compare_workload(
         for round_index in range(options.rounds):
             for index in (round_index % 2, 1 - round_index % 2):
                 values[index].append(
-                    (await clusters[index].run_load(workload, options.seconds, rate))[column]
+                    (await clusters[index].measure_load(workload, options.seconds, rate))[column]
                 )
         print_comparison(name, *values)
 
 
+async def compare_apply_rates(clusters: list[EncryptedCluster], options: argparse.Namespace) -> None:
+    for cluster in clusters:
+        async with cluster.primary.open_root_session() as session:
+            await session.execute(XA_TRANSACTION)
+        await cluster.members[1].wait_for_position(cluster.primary)
+        await cluster.members[1].engine.set_gate(is_open=True)
+    rates = [
+        [await cluster.measure_apply_rate(options.seconds) for cluster in clusters]
+        for _ in range(options.rounds)
+    ]
+    print(f"{APPLY_WORKLOAD}, a serving replica that has seen an XA transaction")
+    print_comparison("applied/s", [pair[0] for pair in rates], [pair[1] for pair in rates])
+
+
 async def main() -> None:
+    workloads = [*THREAD_COUNTS, APPLY_WORKLOAD]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="*", default=list(THREAD_COUNTS), help=", ".join(THREAD_COUNTS))
+    parser.add_argument("workloads", nargs="*", default=workloads, help=", ".join(workloads))
     parser.add_argument("--rounds", type=int, default=6)
     parser.add_argument("--seconds", type=int, default=5)
     options = parser.parse_args()
     async with start_cluster(is_guarded=False) as unguarded, start_cluster(is_guarded=True) as guarded:
         for workload in options.workloads:
-            await compare_workload([unguarded, guarded], workload, options)
+            if workload == APPLY_WORKLOAD:
+                await compare_apply_rates([unguarded, guarded], options)
+            else:
+                await compare_workload([unguarded, guarded], workload, options)
 
 
 if __name__ == "__main__":

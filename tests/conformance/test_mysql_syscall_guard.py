@@ -170,6 +170,8 @@ def test_filter_suspends_only_creations_and_supervised_descriptors(machine):
     open_flags = (os.O_RDWR, os.O_DIRECTORY, os.O_CREAT, os.O_TMPFILE)
     actions = [run_filter(architecture.openat, 100, flags) for flags in open_flags]
     assert actions == ["allow", "allow", "notify", "fail"]
+    actions = [run_filter(architecture.fdatasync, descriptor) for descriptor in (98, 99, 100)]
+    assert actions == ["allow", "notify", "allow"]
     assert run_filter(architecture.rt_sigtimedwait) == "notify"
     assert run_filter(architecture.seccomp, 100, os.O_CREAT) == "allow"
 

@@ -1,14 +1,19 @@
 """XA statements pass super_read_only."""
 
+import asyncio
+from unittest import mock
+
 import pytest
-from asyncmy.constants import ER
+from asyncmy.constants import CR, ER
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.checks.replica_commits import ReplicaCommitCheck
 from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.protocol.node.roles import is_quiescent
-from tests.support.engine_cluster import wait_until
+from tests.support.engine_cluster import get_result, wait_until
 from tests.support.known_issues import mark_known_issue
+from tests.support.syscall_guard import find_guard
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
 
@@ -41,23 +46,82 @@ async def test_gate_of_a_read_only_primary_ends_the_xa_transaction_of_root(mysql
             await root.execute("XA PREPARE 'a'")
 
 
-@mark_known_issue("MySQL has no privilege or setting that refuses XA COMMIT on a replica")
-async def test_serving_replica_refuses_xa_commit(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
-    await replica.attach_to(primary)
-    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
-    await replica.wait_until_applied(primary)
+async def end_branch_on_replica(replica, statement="XA COMMIT 'a'"):
+    """Return the client's error code, or None after a success."""
 
-    async def get_commit_error_code():
+    async def get_error_code():
         async with replica.open_app_session() as session:
             try:
-                await session.execute("XA COMMIT 'a'")
+                await session.execute(statement)
             except StatementError as error:
                 return error.code
         return None
 
     # The applier can still own the transaction after it has committed the GTID.
-    assert await wait_until(get_commit_error_code, lambda code: code != ER.XAER_NOTA)
+    return await wait_until(get_error_code, lambda code: code != ER.XAER_NOTA)
+
+
+async def wait_for_commit_check(server, *, is_enabled):
+    check = server.engine._connection.maintenance.commit_check
+    await wait_until(lambda: asyncio.to_thread(lambda: check.is_enabled is is_enabled))
+
+
+async def start_replica_after_first_xa_transaction(cluster):
+    primary, replica = await cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA ROLLBACK 'a'")
+    await wait_for_commit_check(replica, is_enabled=True)
+    return primary, replica
+
+
+@pytest.mark.parametrize("statement", ["XA COMMIT 'a'", "CALL commit_branch()"])
+async def test_xa_commit_on_a_serving_replica_reports_no_success(series_cluster, statement):
+    primary, replica = await start_replica_after_first_xa_transaction(series_cluster)
+    await primary.execute_as_root("CREATE PROCEDURE app.commit_branch() XA COMMIT 'a'")
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+    await replica.wait_until_applied(primary)
+    await replica.engine.disconnect()
+    await replica.execute_as_root("FLUSH LOCAL BINARY LOGS; FLUSH PRIVILEGES")
+
+    async def write_rows():
+        while True:
+            assert await primary.write_row("other")
+
+    writes = primary.start_task(write_rows())
+    assert await end_branch_on_replica(replica, statement) == CR.CR_SERVER_LOST
+    assert not writes.done()
+
+
+async def test_restarted_replica_checks_commits_before_its_gate_opens(mysql_cluster):
+    primary, replica = await start_replica_after_first_xa_transaction(mysql_cluster)
+    await replica.restart_process()
+    with mock.patch.object(ReplicaCommitCheck, "follow_role", return_value=[]):
+        await replica.engine.set_gate(is_open=True)
+        await replica.attach_to(primary)
+        await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+        await replica.wait_until_applied(primary)
+        assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
+
+
+async def test_commits_after_a_promotion_succeed_and_stop_waiting_for_the_guard(mysql_cluster):
+    primary, replica = await start_replica_after_first_xa_transaction(mysql_cluster)
+    await replica.wait_until_applied(primary)
+    await replica.detach()
+    await replica.promote(None)
+    await replica.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA COMMIT 'a'")
+    await wait_for_commit_check(replica, is_enabled=False)
+    find_guard(replica).suspend()
+    assert await get_result(replica.write_row("other"))
+
+
+@mark_known_issue("a replica's commits are checked only from the poll after its first XA transaction")
+async def test_first_xa_transaction_cannot_be_committed_on_a_replica(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.engine.disconnect()
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+    await wait_until(lambda: replica.execute_as_root("XA RECOVER"))
+    assert await end_branch_on_replica(replica)
 
 
 @mark_known_issue("a kept session could commit the next XA transaction without acks")

@@ -93,7 +93,7 @@ def record_replica_commits(instance: Instance, status: EngineStatus) -> None:
         instance.state_file.update(lost_set=lost_set | new_set)
         instance.add_notice(
             "xa_commit_on_replica",
-            f"XA COMMIT succeeded here without acks, as {new_set}; repeat it on the primary",
+            f"XA COMMIT ran here without acks, as {new_set}; repeat it on the primary",
         )
 
 

@@ -430,6 +430,8 @@ class MysqlEngine(Engine):
         async with self._connection.gate.acquire() as session:
             if not is_open:
                 await ack_receiver.disconnect_foreign_ackers(session, self._thread_cache, self._find_pid())
+            else:
+                await self._connection.maintenance.commit_check.reconcile_check(session, is_gate_opening=True)
             await gate.set_offline_mode(session, is_enabled=not is_open)
             if self._keeps_readers:
                 await session.execute("SET GLOBAL read_only = OFF")

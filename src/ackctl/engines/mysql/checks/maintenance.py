@@ -19,6 +19,7 @@ from ackctl.engines.mysql.checks.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.checks.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.checks.periodic import PeriodicTask
 from ackctl.engines.mysql.checks.redo_log import ensure_redo_log
+from ackctl.engines.mysql.checks.replica_commits import ReplicaCommitCheck
 from ackctl.engines.mysql.checks.tablespaces import TablespaceCheck
 from ackctl.engines.mysql.checks.unguarded_numbering import UnguardedNumberingCheck
 from ackctl.engines.mysql.checks.unmanaged_copies import CopyDetector
@@ -89,6 +90,7 @@ class Maintenance:
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
+        self.commit_check = ReplicaCommitCheck(context.runtime_directory)
         self.buffer_pool = BufferPool(session)
         self.backlog_tuner = BacklogTuner(context, session, process.find_process)
         self.commit_reader = commit_reader
@@ -143,6 +145,7 @@ class Maintenance:
                 ("accounts", lambda: accounts.reconcile_accounts(dictionary)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
+                ("replica_commits", lambda: self.commit_check.follow_role(self._session)),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
                 ("encryption", self.keyring_monitor.find_clear_tablespaces),
                 ("error_log_filter", self._filter_error_log),

@@ -9,7 +9,13 @@ from ackctl.engines.mysql.syscall_guard.calls import CreationHook, FileCreation
 from ackctl.engines.mysql.syscall_guard.hooks import create_statement_hooks
 from ackctl.engines.mysql.syscall_guard.keyring import KeyringHook
 from ackctl.engines.mysql.syscall_guard.relay_log import RelayLogHook
-from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError, SuspendedCall, get_architecture
+from ackctl.engines.mysql.syscall_guard.replica_commits import ReplicaCommitHook
+from ackctl.engines.mysql.syscall_guard.seccomp import (
+    CallCancelledError,
+    SuspendedCall,
+    get_architecture,
+    get_log_descriptor,
+)
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
 from ackctl.engines.mysql.syscall_guard.settings import VERSION_FILE_NAME
 from ackctl.engines.mysql.syscall_guard.shutdown import ShutdownHook
@@ -27,12 +33,15 @@ class Dispatcher:
         spill_hook = SpillHook(server, supervised_descriptors)
         self.relay_log_hook = RelayLogHook(server)
         self._file_hooks: tuple[CreationHook, ...] = (spill_hook, self.relay_log_hook, KeyringHook(server))
-        self._statement_hooks = create_statement_hooks(server)
+        commit_hook = ReplicaCommitHook(server, get_log_descriptor(supervised_descriptors))
+        # This hook answers the call, so it follows the delay of the rotation.
+        self._statement_hooks = (*create_statement_hooks(server), commit_hook)
         architecture = get_architecture()
         self._handlers: dict[int, Callable[[SuspendedCall], None]] = {
             architecture.openat: self._handle_creation,
             architecture.write: spill_hook.handle_write,
             architecture.read: spill_hook.handle_read,
+            architecture.fdatasync: commit_hook.handle_sync,
             architecture.close: spill_hook.handle_close,
         }
         self._lock = threading.Lock()

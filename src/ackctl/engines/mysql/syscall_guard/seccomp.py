@@ -25,11 +25,12 @@ class Architecture(NamedTuple):
     read: int
     write: int
     close: int
+    fdatasync: int
 
 
 ARCHITECTURES = {
-    "x86_64": Architecture(0xC000003E, 317, 128, 257, 0, 1, 3),
-    "aarch64": Architecture(0xC00000B7, 277, 137, 56, 63, 64, 57),
+    "x86_64": Architecture(0xC000003E, 317, 128, 257, 0, 1, 3, 75),
+    "aarch64": Architecture(0xC00000B7, 277, 137, 56, 63, 64, 57, 83),
 }
 
 _PR_SET_NO_NEW_PRIVS = 38
@@ -64,6 +65,11 @@ def set_process_option(option: int, value: int) -> None:
     LIBC.prctl(*map(ctypes.c_ulong, (option, value, 0, 0, 0)))
 
 
+def get_log_descriptor(supervised_descriptors: range) -> int:
+    """Return the one descriptor whose syncs are suspended. Its writes are not."""
+    return supervised_descriptors.start - 1
+
+
 def build_filter(architecture: Architecture, supervised_descriptors: range | None) -> bytes:
     """Return the BPF program. Without `supervised_descriptors`, it suspends only rt_sigtimedwait."""
     # A jump names the labels of its two targets, and "" is the next instruction.
@@ -71,12 +77,15 @@ def build_filter(architecture: Architecture, supervised_descriptors: range | Non
     if supervised_descriptors:
         file_rules = [
             ("", _JUMP_IF_EQUAL, architecture.openat, "open", ""),
+            ("", _JUMP_IF_EQUAL, architecture.fdatasync, "sync", ""),
             ("", _JUMP_IF_EQUAL, architecture.read, "descriptor", ""),
             ("", _JUMP_IF_EQUAL, architecture.write, "descriptor", ""),
             ("", _JUMP_IF_EQUAL, architecture.close, "descriptor", "allow"),
             ("descriptor", _LOAD_WORD, _DESCRIPTOR_OFFSET, "", ""),
             ("", _JUMP_IF_AT_LEAST, supervised_descriptors.stop, "allow", ""),
             ("", _JUMP_IF_AT_LEAST, supervised_descriptors.start, "notify", "allow"),
+            ("sync", _LOAD_WORD, _DESCRIPTOR_OFFSET, "", ""),
+            ("", _JUMP_IF_EQUAL, get_log_descriptor(supervised_descriptors), "notify", "allow"),
             ("open", _LOAD_WORD, _OPEN_FLAGS_OFFSET, "", ""),
             ("", _JUMP_IF_SET, os.O_CREAT, "notify", ""),
             ("", _JUMP_IF_SET, _TMPFILE_FLAG, "", "allow"),

@@ -18,7 +18,16 @@ SOCKET_NAME = "guard.sock"
 """Each connection sends a probe as one line of JSON, and receives a report."""
 FINAL_REPORT_NAME = "guard-report.json"
 """Empty until the server has exited."""
-FILE_NAMES = (THREAD_FILE_NAME, FIFO_NAME, VERSION_FILE_NAME, SOCKET_NAME, FINAL_REPORT_NAME)
+COMMIT_CHECK_FILE_NAME = "check-commits"
+"""While it exists, the guard checks the commits in each new file of the binary log."""
+FILE_NAMES = (
+    THREAD_FILE_NAME,
+    FIFO_NAME,
+    VERSION_FILE_NAME,
+    SOCKET_NAME,
+    FINAL_REPORT_NAME,
+    COMMIT_CHECK_FILE_NAME,
+)
 
 
 class GuardSettings(NamedTuple):

@@ -1,0 +1,67 @@
+"""Keeps a client from seeing the success of an XA COMMIT on a replica, where it gets no acks.
+
+MySQL has no setting that refuses that statement. Every commit waits for the sync of the binary log, so the
+guard suspends that call, and disconnects each client that has just logged a transaction. This costs one query
+for each commit group, so it applies only to the files that are created while the driver asks for it.
+"""
+
+import os
+
+from ackctl.engines.mysql.formats.gtid_owners import parse_all_owners
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.seccomp import SuspendedCall
+from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
+from ackctl.engines.mysql.syscall_guard.settings import COMMIT_CHECK_FILE_NAME
+
+_OWNERS_QUERY = """
+    SELECT @@server_uuid, @@global.gtid_owned FROM DUAL WHERE LOCATE(@@server_uuid, @@global.gtid_owned)
+        AND @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled
+"""
+_CLIENTS_QUERY = """
+    SELECT processlist_id FROM performance_schema.threads AS thread
+    WHERE processlist_id IN %s AND name NOT LIKE 'thread/sql/replica%%' AND NOT EXISTS (
+        SELECT 1 FROM performance_schema.events_statements_current AS statement
+        WHERE statement.thread_id = thread.thread_id
+            AND event_name IN ('statement/sql/flush', 'statement/sql/analyze', 'statement/sql/optimize'))
+"""
+"""The listed statements get a GTID too, but change no data."""
+
+
+class ReplicaCommitHook:
+    def __init__(self, server: GuardedServer, log_descriptor: int) -> None:
+        self._server = server
+        self._log_descriptor = log_descriptor
+        self._request_path = os.path.join(server.settings.runtime_directory, COMMIT_CHECK_FILE_NAME)
+
+    def handle_creation(self, call: FileCreation) -> None:
+        if not (call.is_new_log_file(self._server.settings.log_base) and os.path.exists(self._request_path)):
+            return
+        # The server has closed the previous file, but a repeated call finds this one.
+        link = f"/proc/{call.thread_id}/fd/{self._log_descriptor}"
+        with call.forward_errors(), call.open_file() as descriptor:
+            if os.path.lexists(link) and not os.path.samefile(link, call.path):
+                self._report_failure(f"the server uses descriptor {self._log_descriptor} for another file")
+            else:
+                call.return_descriptor(descriptor, self._log_descriptor)
+
+    def handle_sync(self, call: SuspendedCall) -> None:
+        if self._server.may_shut_down:
+            return
+        try:
+            for session_id in self._list_committing_clients():
+                self._server.kill_session(session_id)
+                message = f"disconnected session {session_id}, which has ended an XA transaction on a replica"
+                self._server.report_event("commits_disconnected", message)
+        except QueryError as error:
+            self._report_failure(str(error))
+
+    def _list_committing_clients(self) -> list[int]:
+        """A replica's own UUID is in no transaction that it has received."""
+        for server_uuid, gtid_owned in self._server.execute(_OWNERS_QUERY):
+            owners = parse_all_owners(gtid_owned).items()
+            if session_ids := tuple(owner for (origin, _), owner in owners if origin.startswith(server_uuid)):
+                return [session_id for (session_id,) in self._server.execute(_CLIENTS_QUERY, session_ids)]
+        return []
+
+    def _report_failure(self, cause: str) -> None:
+        self._server.report_event("commit_unchecked", f"an XA COMMIT on this replica could succeed: {cause}")
