@@ -29,4 +29,4 @@ so a failover could wait for hours. Ending every hold at a detachment would let 
 **Cost.** A hold ends the pacing of a catch-up, and a restart of the server ends a hold.
 A `STOP REPLICA` that completes between the agent's check and its change of the source is still undone without the event.
 
-**Tests.** `tests/agent/test_mysql_hold.py`, which has expected failures for the start at a detachment and for that race, and `tests/protocol/test_held_acker.py`
+**Tests.** `tests/agent/test_mysql_hold.py` and `tests/protocol/test_held_acker.py`. [Strict holds](strict-holds.md) later removed most of these starts.

@@ -17,11 +17,11 @@ It took 5.3 s if the commits blocked in the log write, because the test's proxy 
 
 **Cost.** A few more system calls per poll, not measured.
 
-**Still open.**
+**Left to [the guard's watchdog](hung-volume-watchdog.md).**
 
 - A read without an earlier result blocks as before: after a restart or a reconnection of the agent, for a directory, or for the error log of an unguarded server, where a deferred scan could overlook a shutdown that has released commits.
   So does any read on a file system without `RWF_NOWAIT`.
 - If MySQL blocks `SHOW REPLICA STATUS` and the host is isolated too, nothing drains the replica (4 of 4 runs). Its health check fails within 3 s.
   A drain from a timer beside the blocked monitor was not built: it could overlap a slow promotion and leave the new primary refusing clients.
 
-**Tests.** `tests/mysql/test_hung_reads.py` and `tests/agent/test_unreadable_status.py`. Each has one expected failure.
+**Tests.** `tests/mysql/test_hung_reads.py`, with one expected failure.

@@ -1,6 +1,6 @@
 # A log reader receives commits that a failover discards
 
-**Found by** an independent test of the clients (a model). **It is open.**
+**Found by** an independent test of the clients (a model). [Failover marks](failover-marks.md) have since closed it.
 
 **Symptoms.** 8 of 3,589 transactions that a reader had got from an isolated primary were absent from the cluster. It resumed on the successor without an error.
 
@@ -19,4 +19,4 @@ Keeping readers off the primary would not help, because a replica also logs a co
 
 The last variant would stop all change data capture at each failover. A fix needs a proxy that withholds commits until they have their acks.
 
-**Test.** `test_log_reader_with_a_discarded_commit_gets_an_error_from_the_successor` is expected to fail.
+**Test.** `test_log_reader_with_a_discarded_commit_gets_an_error_from_the_successor`

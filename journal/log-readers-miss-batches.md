@@ -15,4 +15,4 @@ A reader can then still get error 1236 from every member.
 
 **Tests.** `test_mysql_batch_ends.py` and `test_batch_permission.py`.
 
-`test_last_whole_log_stays_whole_although_the_lag_rises` in `tests/agent/test_known_issues.py` shows the case in which every log gets a gap (`xfail`).
+That fallback later became [conditional](failover-marks.md#restarts).

@@ -61,6 +61,7 @@ def test_failover_stops_readers_until_their_sets_are_checked(start_scenario, mys
         scenario.wait_for_events("complete_resize")
         names = [instance.name for instance in scenario.wait_until_ready().instances]
         assert [read_log(name, item) for name in names for item in (valid_set, invalid_set)] == [None] * 8
+        scenario.fleet.run_command("verify", CLUSTER, "--wait")
 
         refusal = resume_reader(invalid_set)
         assert refusal.returncode == 1 and "which the cluster lacks" in refusal.stderr

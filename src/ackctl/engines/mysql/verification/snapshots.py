@@ -18,6 +18,7 @@ from ackctl.engines.mysql.connection.sessions import (
 )
 from ackctl.engines.mysql.verification.statements import format_table_name
 from ackctl.engines.row_hasher import Table, get_position
+from ackctl.protocol.failover_marks import exclude_failover_marks
 from ackctl.protocol.gtid import GtidSet
 
 PAUSE_EXPIRY = 2
@@ -58,7 +59,7 @@ async def _try_open_view(session: Session, condition_query: str, locked_table: T
         (condition,), (sets,) = await session.execute_batch(closing)
         lacks_locked_table = True
     if condition["is_exact"] and sets["first_set"] == sets["last_set"]:
-        return View(GtidSet.parse(sets["last_set"]), lacks_locked_table)
+        return View(exclude_failover_marks(GtidSet.parse(sets["last_set"])), lacks_locked_table)
     return None
 
 
