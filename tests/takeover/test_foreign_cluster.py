@@ -84,6 +84,17 @@ def test_adoption_ends_with_a_restart_of_each_server(fleet, start_servers):
     asyncio.run(jobs.run_program("mysql", "-e", "SET sql_log_bin = 0", is_superuser=True))
 
 
+def test_adoption_without_a_spare_acker_or_host_leaves_the_restart_to_the_operator(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    fleet.run_command("cordon", "host-3", "host-4", "host-5")
+    result = run_adopt(fleet, servers, "--wait", defers_restart=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    fleet.wait_for_status("payments", lambda status: status.reason_code == "servers_unguarded")
+    assert "ackctl restart payments" in fleet.run_command("wait", "payments", check=False).stderr
+
+
 def test_adopted_cluster_resizes_restarts_and_fails_over(fleet, start_servers):
     *members, outsider = servers = start_servers(1, 2, 2, 4)
     primary, replica, async_replica = members

@@ -169,7 +169,7 @@ def format_report(report: ImportReport, *, defers_restart: bool) -> str:
         prefix = f"  {number:2}. {step.host}: "
         lines.append(prefix + f"\n{' ' * len(prefix)}".join(step.changes))
     if report.steps and not defers_restart:
-        lines.append("  Then each server restarts with the syscall guard, the primary after a switchover.")
+        lines.append("  Then, given a spare acker or host, a rolling restart adds the syscall guard.")
     spec = report.spec
     lines += ["", "For the fleet file:", f"  [clusters.{report.cluster}]", '  engine = "mysql"']
     lines += (f"  {key} = {getattr(spec, key)}" for key in ("replicas", "ack_count", "ack_floor"))

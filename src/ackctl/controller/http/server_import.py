@@ -272,8 +272,11 @@ class ServerImport:
                 replace(record, mode=Recovering(), is_imported=True), inventory, time.time()
             )
             imported = replace(imported, last_instance_number=record.last_instance_number)
-            # Only a server that an agent has started has the syscall guard.
-            return imported if self._request.defers_restart else request_restart(imported)
+            # Only a start by the agent adds the syscall guard. Without a spare, that restart would block.
+            has_spare = imported.spec.replicas > imported.spec.ack_count or any(
+                not hosts[host].is_cordoned for host in unlisted_hosts
+            )
+            return request_restart(imported) if has_spare and not self._request.defers_restart else imported
 
         return await self._commit_record(
             create_record, Rebuild(inventory), "adopt: the agents manage every server"
