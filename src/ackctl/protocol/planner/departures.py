@@ -81,16 +81,18 @@ def get_departure_checks(view: ClusterView) -> dict[str, RowCheck]:
     if view.record.is_verification_waived:
         return {}
     departing = list_departing_replicas(view)
-    staying = [item for item in list_comparable_replicas(view) if item not in departing and not item.defect]
-    is_short = any(replica.is_caught_up for replica in departing) and _lacks_verified_replicas(
-        view, departing
-    )
-    check = RowCheck(CheckCause.REMOVAL, view.record.term)
-    return {
-        replica.name: check
-        for replica in staying
-        if not replica.rows.is_verified and (is_short or (departing and _runs_removal_check(replica)))
-    } | _get_switchover_checks(view)
+    unverified = [
+        item for item in list_comparable_replicas(view) if not (item.rows.is_verified or item.defect)
+    ]
+    waiting = [replica for replica in departing if replica.is_caught_up]
+    names = {replica.name for replica in unverified if departing and _runs_removal_check(replica)}
+    if waiting and _lacks_verified_replicas(view, departing):
+        names |= {replica.name for replica in unverified if replica not in departing}
+    # The successors can need the hosts of these replicas, so one must be able to leave before they exist.
+    if waiting and not names and all(_lacks_verified_replicas(view, [replica]) for replica in waiting):
+        has_successor = sum(map(view.is_ready, view.replicas)) > view.record.spec.replicas
+        names = {replica.name for replica in unverified if has_successor}
+    return dict.fromkeys(names, RowCheck(CheckCause.REMOVAL, view.record.term)) | _get_switchover_checks(view)
 
 
 def _runs_removal_check(replica: InstanceRecord) -> bool:
@@ -115,7 +117,11 @@ def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | B
     """Return None if rule 20 permits the detachment of `replica`."""
     if replica.has_disputed_rows:
         return _explain_wait(view, "removal", replica.name, _list_doubtful_replicas(view))
-    if replica.needs_repair or not replica.is_caught_up or view.is_past_grace_period(replica):
+    if (
+        replica not in list_departing_replicas(view)
+        or not replica.is_caught_up
+        or view.is_past_grace_period(replica)
+    ):
         return None
     names = _list_doubtful_replicas(view)
     others = [other for other in view.get_attachable_replicas() if other is not replica]

@@ -121,8 +121,9 @@ def _check_use(before: ClusterRecord, after: ClusterRecord, old: InstanceRecord,
 
 def _check_removal(view: ClusterEvidence, instance: InstanceRecord) -> None:
     record, name = view.record, instance.name
-    is_repair = instance.needs_repair or instance.unhealthy_since is not None or not instance.is_caught_up
-    if is_repair or record.is_verification_waived:
+    is_working = instance.is_caught_up and instance.unhealthy_since is None
+    is_planned = instance.replacement_cause in (None, *VOLUNTARY_CAUSES)
+    if not (is_planned and is_working) or record.is_verification_waived:
         return
     require(not instance.rows.suspicions, f"rule 20: {name} leaves before its suspect tables are compared")
     verified_count = sum(
