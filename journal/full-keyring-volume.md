@@ -22,3 +22,5 @@ write, so no other process can sync it in time. The copy saves only the earlier 
 
 `test_start_restores_a_truncated_keyring` failed once under load. The copy lacked the binary log key of the current run, because the monitor had not polled yet.
 The driver now copies the keys when it connects (`test_keys_of_a_start_are_copied_before_the_monitors_first_poll`).
+
+**Later.** [The guard](syscall-guard.md) closes the open case.

@@ -11,3 +11,5 @@
 **What remains.** A larger transaction still causes the rebuild, without loss. A failover instead would be unsafe: later commits are acked at once, and can depend on the rows that only the primary has.
 
 **Tests.** `test_transaction_of_ordinary_size_needs_no_file`, and the expected failure `test_primary_commits_no_transaction_that_its_log_lacks`, in `tests/conformance/test_mysql_failed_spill.py`.
+
+**Later.** [The guard](spill-reservation.md) has replaced this mechanism.

@@ -30,3 +30,5 @@ With `binlog_cache_size = 32768`, the first case now ends with three equal copie
 **What remains.** A client can commit a larger transaction before the next poll. If the primary is lost before its mark is reported, or for good before the rebuild ends, only the zeros remain. A running server gets the new default and error counters at its next restart. A released server has only the default.
 
 **Tests.** `tests/conformance/test_mysql_failed_spill.py`, in which the commit before the poll is an expected failure.
+
+**Later.** [The guard](spill-reservation.md) has replaced this mechanism.

@@ -45,3 +45,5 @@ the worlds, and that would be on the commit path.
 
 A relay log that begins and is discarded between two polls leaves no evidence either. The agent also cannot tell an administrator's reset from the driver's own
 during a change of the role.
+
+**Later.** [The guard](syscall-guard.md) keeps the relay log's offset, which reveals a rollback of files after the last poll.

@@ -28,3 +28,5 @@ With a tagged or foreign GTID, so can one at the start of a file, or one that ru
 **Test.** `tests/conformance/test_mysql_skipped_xa_commit.py`. The case without a poll is an expected failure.
 
 The search for XA statements failed with error 3699 beside a long statement with many words `xa`, which would have failed that status read. It now tries only the first.
+
+**Later.** [The guard](xa-commit-hooks.md) has replaced this mechanism.
