@@ -1,11 +1,13 @@
 """A held replica keeps its stopped applier, and reports its true lag."""
 
 import time
+from unittest import mock
 
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ackctl.agent.replica.replication_repair import ReplicationRepair
 from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.gtid import GtidSet
 from tests.support.agent_harness import REPLICA, SECOND_REPLICA, get_notice_kinds
@@ -149,3 +151,12 @@ async def test_applier_that_stops_during_a_detachment_stays_stopped_or_ends_the_
     monkeypatch.setattr(engine, "set_receiver", stop_applier_and_set_receiver)
     observation = await agent.confirm_role(REPLICA, FENCED_ROLE)
     assert observation.is_hold_ended or (await read_channel(agent))["Replica_SQL_Running"] == "No"
+
+
+async def test_change_of_the_role_reports_that_it_starts_an_applier_without_a_hold(agent, monkeypatch):
+    await agent.confirm_configuration(REPLICA, is_held=False)
+    monkeypatch.setattr(ReplicationRepair, "enforce_policy", mock.AsyncMock(return_value=False))
+    await execute_on_replica(agent, "STOP REPLICA SQL_THREAD")
+    observation = await agent.confirm_role(REPLICA, FENCED_ROLE)
+    assert (await read_channel(agent))["Replica_SQL_Running"] == "Yes"
+    assert "applier_restarted" in get_notice_kinds(observation)

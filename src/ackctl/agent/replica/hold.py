@@ -4,6 +4,7 @@ import contextlib
 
 from ackctl.agent.instance.instance import Instance
 from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.node.engine_status import EngineStatus
 
 
 def is_hold_in_effect(instance: Instance) -> bool:
@@ -24,6 +25,15 @@ def may_applier_stay_stopped(instance: Instance, role: ReplicaRole) -> bool:
     if not instance.configuration.is_held or instance.state_file.current.is_hold_ended:
         return False
     return find_hold_conflict(instance, has_source=role.source is not None) is None
+
+
+def report_applier_restart(instance: Instance, status: EngineStatus) -> None:
+    """Call before an operation that starts an applier which an operator may have stopped without a hold."""
+    is_stopped = status.source_address and not (status.is_applier_running or status.replication_error)
+    if is_stopped and not is_hold_in_effect(instance):
+        instance.add_notice(
+            "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
+        )
 
 
 async def end_hold(instance: Instance, cause: str) -> None:

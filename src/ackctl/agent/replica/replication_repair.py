@@ -5,7 +5,7 @@ import time
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.replica.hold import may_applier_stay_stopped
+from ackctl.agent.replica.hold import may_applier_stay_stopped, report_applier_restart
 from ackctl.agent.replica.source import get_source_address, set_source
 from ackctl.agent.timing import Backoff
 from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole, Role
@@ -73,10 +73,7 @@ class ReplicationRepair:
         if self.is_receiver_missing(role, status) or (needs_applier and not status.is_applier_running):
             if now >= self.backoff.retry_at:
                 self.backoff.schedule_retry(now)
-                if status.source_address and not status.is_applier_running and not status.replication_error:
-                    self._instance.add_notice(
-                        "applier_restarted", "restarting the stopped applier; `ackctl hold` leaves it stopped"
-                    )
+                report_applier_restart(self._instance, status)
                 if not status.is_applier_running and status.replication_error:
                     self._retried_set = status.applied_set
                 if status.source_address is None or not await self._instance.engine.try_start_applier():

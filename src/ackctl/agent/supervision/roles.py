@@ -8,6 +8,7 @@ from ackctl.agent.instance.admission import wait_for_admission
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.primary.gate_closure import close_gate, disable_semi_sync
 from ackctl.agent.primary.predecessor import close_predecessor_gate
+from ackctl.agent.replica.hold import report_applier_restart
 from ackctl.agent.replica.received_log import expect_relay_log_reset
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.replica.source import get_source_address, set_source
@@ -67,6 +68,8 @@ async def _run_action(
 ) -> EngineStatus:
     """Return the latest status."""
     engine, source_address = instance.engine, get_source_address(instance.host.settings, role)
+    if action in (RoleAction.STOP_RECEIVER, RoleAction.SET_SOURCE, RoleAction.SWITCH_SOURCE):
+        report_applier_restart(instance, status)
     match action, role:
         case RoleAction.CLOSE_GATE, _:
             return await close_gate(instance)
