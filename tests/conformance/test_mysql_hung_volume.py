@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 
 import pytest
 
@@ -23,18 +22,20 @@ async def lose_agent(instance):
     assert await instance.engine._process.guard_monitor._probe_guard()
 
 
-async def is_gate_closed(instance):
-    return await instance.execute_as_root("SELECT @@offline_mode")
-
-
 async def test_guard_closes_only_the_gates_that_may_serve_stale_rows(mysql_cluster):
-    primary, acker, supervised, replica, healthy, isolated = await mysql_cluster.start_members(5, ack_count=1)
+    members = await mysql_cluster.start_members(5, ack_count=1)
+    primary, acker, supervised, replica, healthy, isolated = members
     await acker.attach_to(primary)
     await isolated.promote(1)
 
     async def write_forever():
-        for index in itertools.count():
-            assert await primary.write_row(str(index))
+        async with primary.open_app_session() as session:
+            while True:
+                await session.execute("REPLACE INTO items VALUES ('key', UUID())")
+                await asyncio.sleep(POLL_INTERVAL)
+
+    def is_gate_closed(instance):
+        return sessions[instance].read_value("SELECT @@offline_mode")
 
     async def read_status_forever():
         while True:
@@ -46,6 +47,8 @@ async def test_guard_closes_only_the_gates_that_may_serve_stale_rows(mysql_clust
     for instance in (primary, acker, replica, healthy, isolated):
         await lose_agent(instance)
     async with contextlib.AsyncExitStack() as stack:
+        # A closure ends the logins in progress, also those of the superuser.
+        sessions = {item: await stack.enter_async_context(item.open_root_session()) for item in members}
         readers = [await stack.enter_async_context(item.open_app_session()) for item in (replica, isolated)]
         for instance in (primary, acker, supervised, isolated):
             stack.enter_context(hang_volume(instance))
