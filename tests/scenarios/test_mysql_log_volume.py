@@ -122,18 +122,20 @@ def test_interrupted_clone_resumes_as_a_delta_and_leaves_one_directory(volume, s
         assert list(volume.glob(f"{recipient}-*")) == [get_log_directory(scenario, recipient)]
 
 
-@pytest.mark.parametrize("fault", ["unmounted", "empty", "old_logs", "old_data"])
+@pytest.mark.parametrize("fault", ["unmounted", "empty", "old_logs", "old_data", "old_data_with_last_stamp"])
 def test_only_acker_with_one_bad_volume_is_no_copy(volume, start_scenario, tmp_path, fault):
     """The primary is lost too, so a failover that counted the acker would lose acknowledged writes."""
     settings = {"host_count": 3, "mysql": {"options": create_options(volume)}}
     with start_scenario(**settings) as scenario, isolate_other_replica(scenario):
         acker = scenario.replicas[0]
         data_directory = scenario.fleet.get_instance(acker).data_directory
-        directory = data_directory if fault == "old_data" else get_log_directory(scenario, acker)
+        directory = data_directory if fault.startswith("old_data") else get_log_directory(scenario, acker)
         if fault.startswith("old"):
             take_snapshot(scenario, acker, directory, tmp_path / "snapshot")
         with scenario.inject(faults.Kill(f"host:{scenario.primary}")):
             with scenario.inject(faults.Kill(f"host:{acker}")):
+                if fault == "old_data_with_last_stamp":
+                    shutil.copy(directory / DATA_STAMP_NAME, tmp_path / "snapshot")
                 if fault.startswith("old"):
                     roll_back_in_place(tmp_path / "snapshot", directory)
                 else:
