@@ -22,6 +22,6 @@ The first run also failed on an index with relative names, which MySQL resolves 
 **An older log volume** needs no check. The server then claims exactly the rows that it has, and reports those that its log lacks as purged.
 
 **A separate redo or undo volume.** A redo log that is newer than the data files skips changes of any page, which no GTID shows. Refusing that layout would break existing
-clusters, and a rebuild after each crash would leave no copy after a power loss of all hosts. Such a copy instead suspects all of its tables, and a comparison of the rows decides.
+clusters, and a rebuild after each crash would leave no copy after a power loss of all hosts. Such a copy instead suspects all of its tables, and is not promoted until a comparison of the rows has decided. A primary can resume, because it may be the only holder of a write.
 
 **Test.** `test_mysql_volume_rollback.py`.

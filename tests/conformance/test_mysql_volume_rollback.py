@@ -138,3 +138,4 @@ async def test_only_a_crash_with_a_separate_redo_log_suspects_all_tables(
     await server.restart_process()
     assert len(runs) - 1 == expected_run_count
     assert [suspect.table for suspect in server.engine.suspect_file.suspects] == expected_tables
+    assert all(item.blocks_promotion and item.doubts_reporter for item in server.engine.suspect_file.suspects)

@@ -125,8 +125,14 @@ def test_interrupted_clone_resumes_as_a_delta_and_leaves_one_directory(volume, s
 @pytest.mark.parametrize("fault", ["unmounted", "empty", "old_logs", "old_data", "old_data_with_last_stamp"])
 def test_only_acker_with_one_bad_volume_is_no_copy(volume, start_scenario, tmp_path, fault):
     """The primary is lost too, so a failover that counted the acker would lose acknowledged writes."""
-    settings = {"host_count": 3, "mysql": {"options": create_options(volume)}}
-    with start_scenario(**settings) as scenario, isolate_other_replica(scenario):
+    options = create_options(volume)
+    if fault == "old_data_with_last_stamp":
+        # A current redo log would repeat the commits since the snapshot.
+        del options["innodb_log_group_home_dir"]
+    with (
+        start_scenario(host_count=3, mysql={"options": options}) as scenario,
+        isolate_other_replica(scenario),
+    ):
         acker = scenario.replicas[0]
         data_directory = scenario.fleet.get_instance(acker).data_directory
         directory = data_directory if fault.startswith("old_data") else get_log_directory(scenario, acker)

@@ -67,7 +67,9 @@ class RecordSuspectTable(Step, frozen=True):
         if record.primary is None or record.primary.instance != self.instance:
             return record_updates.add_row_check(record, check, {self.instance})
         if self.suspect.doubts_reporter:
-            return record_updates.add_row_check(record, replace(check, cause=CheckCause.DIFFERENCE))
+            # The replicas are not in doubt, so each may still be promoted.
+            check = replace(check, cause=CheckCause.DIFFERENCE, blocks_promotion=False)
+            return record_updates.add_row_check(record, check)
         return record_updates.add_row_check(record, replace(check, source=self.instance))
 
     def describe(self) -> str:

@@ -161,7 +161,9 @@ class StoredGtidCheck:
         # Only a server that has never run has no index.
         if self._get_index_path().exists():
             if has_page_files:
-                suspect_file.add_suspect(None, _PAGE_FILES_REASON, doubts_reporter=True)
+                suspect_file.add_suspect(
+                    None, _PAGE_FILES_REASON, blocks_promotion=True, doubts_reporter=True
+                )
             self._output_path.unlink(missing_ok=True)
             self._store_state(_State())
 
