@@ -157,6 +157,16 @@ def test_primary_is_right_about_its_suspect_unless_it_doubts_itself(doubts_repor
     assert ("db-2" in cluster.record.instances) == doubts_reporter
 
 
+def test_primary_that_doubts_itself_blocks_no_promotion_of_a_replica():
+    cluster = ComparedCluster()
+    suspect = replace(SUSPECT, blocks_promotion=True, doubts_reporter=True)
+    cluster.reports["db-1"] = {"suspect_tables": (suspect,)}
+    cluster.results = dict.fromkeys(("db-2", "db-3"), VerificationState.RUNNING)
+    cluster.run_for(1)
+    cluster.unreachable.add("db-1")
+    assert "promote" in get_kinds(cluster.run_for(20))
+
+
 @pytest.mark.parametrize("blocks_promotion", [False, True])
 def test_suspect_outlives_a_failover_or_blocks_it(blocks_promotion):
     cluster = ComparedCluster()
