@@ -31,8 +31,9 @@ def restore_snapshot(directory, snapshot):
 @pytest.mark.parametrize(("steps", "is_intact"), CASES.items())
 async def test_rollback_after_an_ack_is_detected(mysql_cluster, steps, is_intact):
     settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS, encryption="key" in steps)
-    primary, replica = await mysql_cluster.start_copies(2, settings=settings)
-    await primary.promote(1)
+    # The first server may create the shared template, which must not be encrypted.
+    (primary,) = await mysql_cluster.start_members(0, ack_count=1)
+    (replica,) = await mysql_cluster.start_copies(1, settings=settings)
     await replica.attach_to(primary)
     await replica.set_applier_stalled(is_stalled=True)
     assert await primary.write_row("first")
