@@ -1,5 +1,7 @@
 """The safety properties. They judge by what the modelled databases really hold, never by observations."""
 
+import functools
+import operator
 from collections.abc import Mapping
 
 from ackctl.lab.model.state import (
@@ -136,6 +138,16 @@ def check_invariant(world: World, writes: tuple[Write, ...]) -> None:
             )
 
 
+def _check_log_readers(world: World, incarnation: str, held: int) -> None:
+    """Rule 21: without a mark, a reader of the old primary's log has nothing that the successor lacks."""
+    destroyed = functools.reduce(operator.or_, (node.lost | node.no_ops for node in world.nodes.values()))
+    if discarded := world.received.get(incarnation, 0) & ~held & ~destroyed:
+        origin, number = get_gtid(world, discarded & -discarded)
+        raise ViolationError(
+            "rule 21", f"a reader of the log can resume with the discarded {origin}:{number}"
+        )
+
+
 def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
     """Promise 1: a promotion drops a write only if faults have destroyed more than K copies, and all."""
     assert world.record.primary is not None
@@ -148,6 +160,8 @@ def _check_promotion(world: World, previous_record: ClusterRecord) -> None:
         raise ViolationError(
             "promise 6", f"{previous_record.primary.instance} still serves as its successor is promoted"
         )
+    if previous_record.primary and world.record.failover_marks == previous_record.failover_marks:
+        _check_log_readers(world, previous_record.primary.incarnation, held)
     role = previous_record.primary_role
     is_handover = previous_record.switchover and role and role.write_mode is WriteMode.READ_ONLY
     world.failure_count += previous_record.primary is not None and not is_handover

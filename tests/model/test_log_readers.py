@@ -1,6 +1,10 @@
-"""Rule 21 across a loss of the store."""
+"""Rule 21 in the model, also across a loss of the store."""
+
+import pytest
 
 from ackctl.lab.model import agent, controller, faults, liveness, restore
+from ackctl.lab.model.random_search import RandomSchedule
+from ackctl.lab.model.state import ViolationError
 from ackctl.protocol.recovery import histories
 from tests.model.test_regressions import apply_and_recover, commit_write, run_rounds, run_until
 from tests.model.test_undelivered_promotions import recover_without_the_promotion
@@ -29,3 +33,11 @@ def test_choice_between_histories_adds_a_mark():
     newer, _ = histories.find_histories(world.store.record, restore._read_inventory(world))
     assert restore.recover_cluster(world, newer.history_id)
     assert len(world.record.failover_marks) == 1
+
+
+def test_random_schedules_catch_a_failover_without_its_mark(monkeypatch):
+    for module in ("planner.failover", "safety.guard.rules"):
+        monkeypatch.setattr(f"ackctl.protocol.{module}.has_final_log", lambda *_: True)
+    with pytest.raises(ViolationError, match=r"^rule 21: "):
+        for seed in range(3000):
+            RandomSchedule(seed).run_schedule()
