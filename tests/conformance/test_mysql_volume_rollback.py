@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import shutil
 import signal
+from dataclasses import replace
 
 import psutil
 import pytest
@@ -13,7 +14,8 @@ from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import find_volume_error, load_layout
 from ackctl.engines.mysql.server.process import ServerProcess
-from tests.support.engine_cluster import SMALL_FOOTPRINT_OPTIONS, wait_until
+from ackctl.lab.tools import install_package
+from tests.support.engine_cluster import SMALL_FOOTPRINT_OPTIONS, EngineCluster, get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -139,3 +141,21 @@ async def test_only_a_crash_with_a_separate_redo_log_suspects_all_tables(
     assert len(runs) - 1 == expected_run_count
     assert [suspect.table for suspect in server.engine.suspect_file.suspects] == expected_tables
     assert all(item.blocks_promotion and item.doubts_reporter for item in server.engine.suspect_file.suspects)
+
+
+async def test_check_precedes_the_upgrade_of_a_crashed_server(tmp_path, template_directory):
+    old_program, new_program = (install_package(name) / "bin" / "mysqld" for name in ("mysql-8.4", "mysql-9"))
+    async with EngineCluster(tmp_path, old_program, template_directory / "mysql-8.4") as cluster:
+        server = await start_server(cluster, log_bin="../logs/binlog")
+        await server.promote(1)
+        await server.start_waiting_write("key", "prepared")
+        await server.engine.stop()
+        server.engine = server.engine_class(replace(server.context, mysqld_path=str(new_program)))
+        # The third run completes the rollbacks, as after any crash before an upgrade.
+        for is_check in (True, True, False):
+            await server.engine.start()
+            await get_result(server.engine.wait_for_exit())
+            assert server.engine.has_finished_preparatory_run() == is_check
+        await server.start_process()
+        assert (await server.engine.read_status()).engine_version.startswith("9.")
+        assert await server.execute_as_root("SELECT value FROM app.items") == "prepared"
