@@ -56,6 +56,18 @@ def test_hardware_refresh_keeps_the_replicas_if_the_primary_is_wrong():
     assert any(not world.nodes[name].row_faults for name in list_members(world))
 
 
+def test_donor_of_a_wrong_primary_does_not_outvote_the_right_copy():
+    world = liveness.create_ready_world(1, 1, 1)
+    rows.change_row(world, "db-2")
+    commands.resize_cluster(world, 2, 1, 1)
+    run_until_idle(world)
+    commands.request_switchover(world, "db-3")
+    run_until_idle(world)
+    commands.request_verification(world)
+    run_until_idle(world)
+    assert isinstance(get_reason(world), CopiesDiffer) and "db-1" in list_members(world)
+
+
 def test_copy_is_back_in_service_once_the_primary_is_corrected():
     world = create_diverged_world("db-1", 1, 1, 1, has_capacity=False)
     assert world.record.instances["db-2"].has_disputed_rows

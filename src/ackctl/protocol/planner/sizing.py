@@ -238,7 +238,7 @@ def _has_received_data(view: ClusterView, instance: InstanceRecord) -> bool:
 
 def _is_slot_pending(view: ClusterView) -> bool:
     """Return whether a replacement in progress will free a host, as when several share one spare host."""
-    slot_holders = [instance for instance in view.instances if instance.holds_slot]
+    slot_holders = [item for item in view.instances if item.holds_slot and not item.rows.difference]
     eligible_replicas = [
         replica
         for replica in view.replicas

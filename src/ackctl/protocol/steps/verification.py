@@ -49,6 +49,15 @@ def _end_comparison(record: ClusterRecord, name: str, now: float) -> ClusterReco
     return _update_rows(_withdraw_order(record, name, now), name, comparison=None)
 
 
+def _may_share_faults(record: ClusterRecord, name: str) -> bool:
+    """Return whether a clone can have given the replica `name` and the primary the same wrong rows."""
+    replica, primary = record.instances[name], record.primary_instance
+    if primary and not primary.rows.is_verified and primary.cloned_from in (name, replica.cloned_from):
+        return True
+    donor = record.instances.get(replica.cloned_from or "") if replica.rows.is_cloned else None
+    return donor is not None and (donor is primary or not donor.rows.is_verified)
+
+
 class RecordSuspectTable(Step, frozen=True):
     instance: str
     suspect: SuspectTable
@@ -240,11 +249,8 @@ class ConfirmRows(Step, frozen=True):
         return _end_comparison(record, name, now)
 
     def _outvote_copy(self, record: ClusterRecord, check: RowCheck) -> ClusterRecord:
-        """A clone of the primary, also through an unverified copy, shares its faults and shows nothing."""
-        witness, copy = record.instances[self.instance], record.instances.get(check.source)
-        donor = record.instances.get(witness.cloned_from or "") if witness.rows.is_cloned else None
-        is_dependent = donor is not None and (donor is record.primary_instance or not donor.rows.is_verified)
-        if check.cause is not CheckCause.DIFFERENCE or is_dependent or not (copy and copy.rows.difference):
+        copy = record.instances.get(check.source) if check.cause is CheckCause.DIFFERENCE else None
+        if copy is None or copy.rows.difference is None or _may_share_faults(record, self.instance):
             return record
         return _update_rows(record, copy.name, difference=replace(copy.rows.difference, is_outvoted=True))
 
