@@ -8,6 +8,7 @@ from ackctl.controller.preview import preview_changes
 from ackctl.controller.state.schema import StoredCluster, decode_value
 from ackctl.protocol import commands, steps
 from ackctl.protocol.findings import MAX_SUSPECT_COUNT, SuspectTable, append_suspect
+from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.planner.failure_detection import can_failover_restore_writes
 from ackctl.protocol.reasons import Converged, FailoverUnsafe
 from ackctl.protocol.status import get_cluster_state
@@ -106,6 +107,15 @@ def test_held_replica_does_not_keep_the_others_from_the_primary():
     cluster.run_command(commands.hold_instance, "db-2", 3600.0, cluster.now)
     taken = cluster.run_command(commands.request_verification, frozenset(), cluster.now)
     assert (list_comparisons(taken), cluster.record.verification.finished_at) == ([("db-3", "db-1")], None)
+
+
+def test_reference_whose_applier_waits_for_a_lock_is_replaced_by_the_primary():
+    cluster = ComparedCluster(ack_count=2)
+    cluster.results["db-4"] = VerificationState.RUNNING
+    cluster.run_command(commands.request_replacement, "db-3")
+    activities = {ActivityKind.APPLY: Activity(ActivityState.BLOCKED, "a lock")}
+    cluster.reports["db-3"] = {"lag_seconds": 5.0, "activities": activities}
+    assert list_comparisons(cluster.run_for(1)) == [("db-4", "db-1")]
 
 
 def test_refused_request_ends_with_its_error():

@@ -94,6 +94,12 @@ def _is_unavailable(view: ClusterView, replica: InstanceRecord) -> bool:
     return is_stopped or view.get_lag(replica) > MAX_COMPARED_LAG
 
 
+def _is_busy(view: ClusterView, reference: InstanceRecord) -> bool:
+    """A lock or a long statement can hold its applier for hours, and the primary is always current."""
+    observation = view.get_live_observation(reference)
+    return view.is_lagging(reference) and observation is not None and bool(observation.get_apply_detail())
+
+
 def _can_compare(view: ClusterView, replica: InstanceRecord) -> bool:
     role, observation = replica.configuration.role, view.get_live_observation(replica)
     return (
@@ -123,10 +129,11 @@ def _list_references(view: ClusterView, replica: InstanceRecord, check: RowCheck
         for other in view.get_attachable_replicas()
         if other is not replica
         and _can_compare(view, other)
+        and not _is_busy(view, other)
         and _is_valid_reference(other, check)
         and not (check.cause is CheckCause.REMOVAL and other.name == replica.cloned_from)
     ]
-    return sorted(references, key=lambda other: (view.is_lagging(other), other.replacement_cause is None))
+    return sorted(references, key=lambda other: other.replacement_cause is None)
 
 
 def _is_useful(view: ClusterView, comparison: Comparison, checks: list[RowCheck]) -> bool:
@@ -167,7 +174,8 @@ def _plan_comparison(
 
 def _is_order_current(view: ClusterView, primary: InstanceRecord, reference_name: str) -> bool:
     return reference_name == primary.name or any(
-        replica.name == reference_name and not (replica.defect or _is_unavailable(view, replica))
+        replica.name == reference_name
+        and not (replica.defect or _is_unavailable(view, replica) or _is_busy(view, replica))
         for replica in view.get_attachable_replicas()
     )
 
