@@ -15,6 +15,10 @@ The agent's unit wants the mount, but does not require it: stopping a required u
 Only a start by the agent uses the volume. The option files of a released server, and those that an adopted server's former service reads, must work after a reboot without an agent.
 A second adoption ignores the two options, whose paths would otherwise enter the spec.
 
+**A wrong guess.** The prototype showed that commits continue on a full volume, so a size seemed enough. With 40 MiB and one large temporary table, the agent's status read then failed with error 1114:
+`information_schema.processlist` and `plugins` have long text columns, so MySQL always materializes them on disk. The space also stayed in use for as long as that client was connected.
+The agent now ends the session with the largest tablespace at 80%, also as the first step of a reconnection. The two queries for that need no tablespace.
+
 **Not covered.** The sort files and log caches in `tmpdir`. A full `tmpdir` has failure modes of its own, so it does not share this volume.
 
 **Tests.** `tests/conformance/test_mysql_clear_text.py`. The searches for clear text in the other encryption tests no longer skip any tablespace.

@@ -8,6 +8,7 @@ import pytest
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.checks import temporary_space
 from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
 from ackctl.engines.mysql.engine import MysqlEngine
 from tests.support.encryption import find_files_with_text
@@ -103,6 +104,28 @@ async def test_temporary_tablespaces_move_to_memory_once_the_host_has_a_volume(
 
     await server.engine.stop()
     assert list(memory_directory.iterdir()) == []
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+async def test_session_that_fills_the_temporary_volume_is_ended(
+    encrypted_cluster, memory_directory, monkeypatch, is_connected
+):
+    settings = create_settings()
+    (server,) = await encrypted_cluster.start_copies(1, settings=settings, temporary_root=memory_directory)
+    await server.promote(ack_count=None)
+    async with server.open_app_session() as large, server.open_app_session() as small:
+        await small.execute("CREATE TEMPORARY TABLE cards SELECT 1")
+        await large.execute("CREATE TEMPORARY TABLE cards SELECT REPEAT('x', 8000000) AS value")
+        large_id = await large.read_value("SELECT CONNECTION_ID()")
+        if not is_connected:
+            await server.engine.disconnect()
+        # Mounting a small volume needs root. With this share, every volume counts as nearly full.
+        monkeypatch.setattr(temporary_space, "RESERVED_SHARE", 1.1)
+        if not is_connected:
+            await server.engine.connect()
+        query = "SELECT COUNT(*) = 0 FROM information_schema.processlist WHERE id = %s"
+        await wait_until(lambda: server.execute_as_root(query, large_id))
+        assert await small.read_value("SELECT COUNT(*) FROM cards") == 1
 
 
 async def test_encrypted_server_refuses_a_temporary_directory_that_is_not_in_memory(mysql_cluster):

@@ -34,6 +34,7 @@ from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.log_gap import get_run_marker_path
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
 from ackctl.engines.mysql.checks.maintenance import Maintenance
+from ackctl.engines.mysql.checks.temporary_space import free_temporary_space
 from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
@@ -218,6 +219,7 @@ class MysqlEngine(Engine):
         try:
             with self._process.detect_login_refusal():
                 session = await connector.open_session(ADMIN_USER)
+            await free_temporary_space(session, self.context)
             await session.kill_threads(await session.list_threads("user = %s", MARKER_USER))
             await session.end_threads(
                 await session.list_threads(

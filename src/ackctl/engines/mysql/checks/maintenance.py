@@ -21,6 +21,7 @@ from ackctl.engines.mysql.checks.periodic import PeriodicTask
 from ackctl.engines.mysql.checks.redo_log import ensure_redo_log
 from ackctl.engines.mysql.checks.replica_commits import ReplicaCommitCheck
 from ackctl.engines.mysql.checks.tablespaces import TablespaceCheck
+from ackctl.engines.mysql.checks.temporary_space import check_temporary_space
 from ackctl.engines.mysql.checks.unguarded_numbering import UnguardedNumberingCheck
 from ackctl.engines.mysql.checks.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
@@ -143,6 +144,7 @@ class Maintenance:
                 ("unmanaged_copy", self._find_copies),
                 ("passwords", lambda: password_updater.detect_replaced_accounts(self._session)),
                 ("accounts", lambda: accounts.reconcile_accounts(dictionary)),
+                ("temporary_space", lambda: check_temporary_space(self._session, self._context)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
                 ("replica_commits", lambda: self.commit_check.follow_role(self._session)),
