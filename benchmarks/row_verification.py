@@ -1,7 +1,8 @@
-"""The comparison of rows on MySQL, without agents: python -m benchmarks.row_verification rate|accuracy
+"""The comparison of rows on encrypted MySQL: python -m benchmarks.row_verification rate|accuracy|latency
 
-`rate` compares two shapes of table with no other load. Both copies share the cores of this process.
+`rate` compares two shapes of table without agents or load. Both copies share the cores of this process.
 `accuracy` repeats comparisons under writes and DDL, counts the differences, and then changes one row.
+`latency` runs `ackctl verify` on a local fleet under load.
 """
 
 import argparse
@@ -9,7 +10,9 @@ import asyncio
 import contextlib
 import itertools
 import sys
+import tempfile
 import time
+from pathlib import Path
 from unittest import mock
 
 from ackctl.agent.jobs.scheduler import Job, JobScheduler, Priority
@@ -17,9 +20,13 @@ from ackctl.agent.verification.checkpoint import Checkpoint
 from ackctl.agent.verification.comparison import Comparison
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.engines.mysql.server.read_only import open_local_writer
+from ackctl.lab.experiment import Traffic, run_experiment
 from ackctl.lab.faults.mysql_rows import change_first_row
+from ackctl.lab.fleet import FleetOptions
 from ackctl.protocol.verification import VerificationState
+from benchmarks.deployment import CLUSTER
 from benchmarks.engine_cluster import (
     LATENCY_COLUMNS,
     EngineCluster,
@@ -29,7 +36,7 @@ from benchmarks.engine_cluster import (
     start_cluster,
 )
 
-BATCH_ROW_COUNT = 50_000
+BATCH_ROW_COUNT = 10_000
 BASELINE_DURATION = 10.0
 SHAPES = {
     "payments": (
@@ -87,21 +94,28 @@ async def compare_copies(
     return checkpoint
 
 
-async def fill_table(member: Member, name: str, size: int) -> None:
-    """Each copy computes the same rows, which is faster than their replication."""
+def list_fill_statements(name: str, size: int) -> list[str]:
     definition, values, row_size = SHAPES[name]
-    async with member.open_root_session() as session:
-        await session.execute("SET sql_log_bin = OFF")
+    inserts = (
+        f"INSERT INTO app.{name} WITH RECURSIVE numbers (n) AS (SELECT {first} UNION ALL SELECT n + 1 "
+        f"FROM numbers WHERE n + 1 < {first + BATCH_ROW_COUNT}) SELECT {values} FROM numbers"
+        for first in range(0, size // row_size, BATCH_ROW_COUNT)
+    )
+    return [
+        f"CREATE TABLE app.{name} ({definition})",
+        f"SET cte_max_recursion_depth = {BATCH_ROW_COUNT}",
+        *inserts,
+        f"ANALYZE TABLE app.{name}",
+    ]
+
+
+async def fill_table(runtime_directory: Path, name: str, size: int, *, is_logged: bool = False) -> None:
+    """Without the log, each copy computes the same rows, which is faster than their replication."""
+    with contextlib.closing(Session(await connect_as_superuser(runtime_directory))) as session:
+        await session.execute("SET sql_log_bin = %s", is_logged)
         async with open_local_writer(session) as writer:
-            await writer.execute(f"CREATE TABLE app.{name} ({definition})")
-            await writer.execute(f"SET cte_max_recursion_depth = {BATCH_ROW_COUNT}")
-            for first in range(0, size // row_size, BATCH_ROW_COUNT):
-                await writer.execute(
-                    f"INSERT INTO app.{name} WITH RECURSIVE numbers (n) AS (SELECT {first} UNION ALL SELECT "
-                    f"n + 1 FROM numbers WHERE n + 1 < {first + BATCH_ROW_COUNT}) "
-                    f"SELECT {values} FROM numbers"
-                )
-            await writer.execute(f"ANALYZE LOCAL TABLE app.{name}")
+            for statement in list_fill_statements(name, size):
+                await writer.execute(statement)
 
 
 def read_cpu_seconds(cluster: EngineCluster) -> list[float]:
@@ -113,7 +127,10 @@ async def measure_rate(jobs: JobScheduler, cluster: EngineCluster, arguments: ar
     print("table MB MB/s reference_core_seconds/GB copy_core_seconds/GB result")
     for name in SHAPES:
         await asyncio.gather(
-            *(fill_table(member, name, arguments.size * 10**6) for member in cluster.members)
+            *(
+                fill_table(member.context.runtime_directory, name, arguments.size * 10**6)
+                for member in cluster.members
+            )
         )
         for _ in range(3):
             start_time, start_seconds = time.monotonic(), read_cpu_seconds(cluster)
@@ -175,6 +192,34 @@ async def measure_accuracy(jobs: JobScheduler, cluster: EngineCluster, arguments
         sys.exit(1)
 
 
+def measure_latency(arguments: argparse.Namespace) -> None:
+    fleet_file = f'[clusters.{CLUSTER}]\nengine = "mysql"\nreplicas = 1\nack_count = 1\nack_floor = 1\n'
+    fleet_file += f"[clusters.{CLUSTER}.mysql]\nencryption = true"
+    traffic, intervals = Traffic(rate=arguments.write_rate), []
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_experiment(Path(directory), fleet_file, FleetOptions(host_count=2), traffic) as experiment,
+    ):
+        fleet = experiment.fleet
+        runtime_directory = fleet.get_instance(experiment.select_name("primary")).runtime_directory
+        for name in SHAPES:
+            asyncio.run(fill_table(runtime_directory, name, arguments.size * 10**6, is_logged=True))
+        time.sleep(2 * BASELINE_DURATION)
+        for _ in range(3):
+            time.sleep(BASELINE_DURATION)
+            start_time = time.monotonic()
+            fleet.run_command("verify", CLUSTER, "--wait", timeout=3600)
+            intervals.append((start_time, time.monotonic()))
+        verdict = experiment.finish()
+    print(f"seconds {LATENCY_COLUMNS}")
+    for start_time, end_time in intervals:
+        baseline = (start_time - BASELINE_DURATION, start_time)
+        latency = format_latency(verdict.histories[CLUSTER], baseline, (start_time, end_time))
+        print(f"{end_time - start_time:.1f} {latency}")
+    if not verdict.is_ok:
+        sys.exit(verdict.describe())
+
+
 async def run_benchmark(arguments: argparse.Namespace) -> None:
     is_rate = arguments.mode == "rate"
     jobs = JobScheduler()
@@ -195,8 +240,12 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("mode", choices=("rate", "accuracy"))
+    parser.add_argument("mode", choices=("rate", "accuracy", "latency"))
     parser.add_argument("--size", type=int, default=500, help="MB of each table")
     parser.add_argument("--count", type=int, default=1000, help="number of comparisons")
     parser.add_argument("--write-rate", type=float, default=500)
-    asyncio.run(run_benchmark(parser.parse_args()))
+    options = parser.parse_args()
+    if options.mode == "latency":
+        measure_latency(options)
+    else:
+        asyncio.run(run_benchmark(options))
