@@ -301,6 +301,30 @@ async def test_writes_and_ddl_cause_no_difference_and_lose_no_transaction(series
         assert await copy.execute_as_root("SELECT SUM(v) FROM app.accounts") == commit_count
 
 
+async def test_a_snapshot_has_exactly_the_transactions_of_its_set(mysql_cluster):
+    primary, replica = await start_copies(mysql_cluster)
+    await primary.execute_as_root(
+        "CREATE TABLE app.log (id SERIAL); "
+        "CREATE PROCEDURE app.fill() WHILE TRUE DO INSERT INTO app.log VALUES (); DO SLEEP(0.002); END WHILE"
+    )
+    status = await primary.engine.read_status()
+    await replica.wait_until_applied(primary)
+
+    async def insert_rows():
+        async with primary.open_app_session() as session:
+            await session.execute("CALL fill()")
+
+    clients = [primary.start_task(insert_rows()) for _ in range(8)]
+    row_counts, transaction_counts = [], []
+    for copy in [replica] * 20 + [primary] * 200:
+        with contextlib.closing(await copy.engine.get_row_hasher().open_reader()) as reader:
+            await reader.reserve_position(status.incarnation, 0, None)
+            transaction_counts.append(len(await reader.open_snapshot() - status.applied_set))
+            row_counts.append((await reader.hash_range(Table("app", "log"), KeyRange())).row_count)
+    assert not any(client.done() for client in clients)
+    assert row_counts == transaction_counts
+
+
 async def test_a_paused_replica_acks_and_resumes_without_its_agent(mysql_cluster):
     primary, replica = await start_copies(mysql_cluster)
     primary_uuid = (await primary.engine.read_status()).incarnation
