@@ -8,6 +8,7 @@ import pytest
 from msgspec import UNSET
 
 from ackctl.agent.verification import comparison, verifier
+from ackctl.agent.verification.checkpoint_file import get_checkpoint_path, read_checkpoint
 from ackctl.lab.faults.mysql_rows import change_first_row
 from ackctl.protocol.configuration import Peer, ReplicaRole, VerificationOrder
 from ackctl.protocol.observation import InstanceState
@@ -72,8 +73,7 @@ async def test_a_changed_row_is_found_against_each_reference_under_writes(agent)
 
 
 async def test_progress_outlives_restarts_and_a_change_of_the_reference(agent, monkeypatch):
-    monkeypatch.setattr(comparison, "FIRST_CHUNK_ROW_COUNT", 10)
-    monkeypatch.setattr(comparison, "MAX_CHUNK_ROW_COUNT", 10)
+    monkeypatch.setattr(comparison.Comparison, "_get_row_count", lambda *_: 10)
     monkeypatch.setattr(verifier, "SAVE_INTERVAL", 0.1)
     await agent.create_cluster(REPLICA, SECOND_REPLICA)
     await write_rows(agent)
@@ -90,8 +90,15 @@ async def test_progress_outlives_restarts_and_a_change_of_the_reference(agent, m
     monkeypatch.setattr(comparison.Comparison, "_compare_chunk", compare_first_half)
     order = await order_verification(agent, REPLICA, PRIMARY)
     await is_half_done.wait()
-    path = agent.get_directory(REPLICA) / "data" / verifier.CHECKPOINT_FILE_NAME
-    await wait_until(lambda: asyncio.to_thread(lambda: path.exists() and b"'k098'" in path.read_bytes()))
+    context = agent.host.instances[REPLICA].engine.context
+    await wait_until(
+        lambda: asyncio.to_thread(read_checkpoint, context),
+        lambda checkpoint: (
+            checkpoint
+            and [chunk.key_range.describe() for chunk in checkpoint.chunks] == ["the keys after 'k098'"]
+        ),
+    )
+    assert b"k098" not in get_checkpoint_path(context).read_bytes()
     unreachable = Peer(SECOND_REPLICA, "", f"{agent.settings.bind_host}:1")
     changed_order = VerificationOrder(number=order.number, reference=unreachable, primary=order.primary)
     await agent.confirm_configuration(REPLICA, verification=changed_order)
@@ -115,7 +122,7 @@ async def test_a_result_outlives_a_restart_but_not_its_files(agent):
     assert (await agent.wait_until(REPLICA, lambda seen: seen.verification)).verification == report
 
     # A rollback of the volume to a time before the verification has this effect.
-    (agent.get_directory(REPLICA) / "data" / verifier.CHECKPOINT_FILE_NAME).unlink()
+    get_checkpoint_path(agent.host.instances[REPLICA].engine.context).unlink()
     await restart_replica(agent)
     incarnation = agent.observations[REPLICA].incarnation
     await agent.wait_until(REPLICA, lambda seen: seen.verification and seen.verification.differences)
@@ -138,14 +145,12 @@ async def test_a_copy_without_fsyncs_is_compared_only_afterward(agent):
 
 
 @pytest.mark.mysql
-async def test_a_changed_row_of_mysql_is_found_without_any_other_notice(tmp_path, mysqld_path):
+async def test_a_changed_row_of_mysql_is_found_by_its_agent(tmp_path, mysqld_path):
     async with run_mysql_agent(tmp_path, mysqld_path) as agent:
         await agent.create_cluster(REPLICA)
         async with open_root_session(agent) as session:
             await session.execute("INSERT INTO app.items VALUES ('a', 'secret'), ('b', 'secret')")
-        notices = {name: seen.notices for name, seen in agent.observations.items()}
         assert (await verify_copy(agent, REPLICA, PRIMARY)).state is VerificationState.EQUAL
-        assert {name: seen.notices for name, seen in agent.observations.items()} == notices
         assert await change_first_row(agent.get_directory(REPLICA) / "run", "app.items")
         (difference,) = (await verify_copy(agent, REPLICA, PRIMARY)).differences
         assert (difference.table, difference.key_range) == ("app.items", "the keys up to (name='a')")

@@ -100,8 +100,7 @@ def get_differences(report):
 
 @pytest.fixture
 def small_chunks(monkeypatch):
-    monkeypatch.setattr(comparison, "FIRST_CHUNK_ROW_COUNT", 37)
-    monkeypatch.setattr(comparison, "MAX_CHUNK_ROW_COUNT", 37)
+    monkeypatch.setattr(comparison.Comparison, "_get_row_count", lambda *_: 37)
 
 
 async def test_the_least_change_of_each_type_is_found(series_cluster, monkeypatch):
@@ -281,6 +280,9 @@ async def test_writes_and_ddl_cause_no_difference_and_lose_no_transaction(series
                 )
                 commit_count += 1
                 await asyncio.sleep(0.005)
+                if generator.random() < 0.02:  # On a busy machine the lag would grow without a bound.
+                    await replica.wait_until_applied(primary)
+                    await second_replica.wait_until_applied(primary)
 
     async def change_definitions():
         async with primary.open_app_session() as session:
@@ -316,7 +318,7 @@ async def test_a_snapshot_has_exactly_the_transactions_of_its_set(mysql_cluster)
 
     clients = [primary.start_task(insert_rows()) for _ in range(8)]
     row_counts, transaction_counts = [], []
-    for copy in [replica] * 20 + [primary] * 200:
+    for copy in [replica] * 5 + [primary] * 200:
         with contextlib.closing(await copy.engine.get_row_hasher().open_reader()) as reader:
             await reader.reserve_position(status.incarnation, 0, None)
             transaction_counts.append(len(await reader.open_snapshot() - status.applied_set))

@@ -196,8 +196,8 @@ class Comparison:
 
     def _get_row_count(self, chunk: Chunk) -> int:
         entry = chunk.entry
-        first_count = min(FIRST_CHUNK_ROW_COUNT, FIRST_CHUNK_SIZE * entry.row_count // max(1, entry.size))
-        return self._row_counts.get(entry.table) or first_count or FIRST_CHUNK_ROW_COUNT
+        fitting_count = FIRST_CHUNK_SIZE * max(1, entry.row_count) // max(1, entry.size)
+        return self._row_counts.get(entry.table, max(1, min(FIRST_CHUNK_ROW_COUNT, fitting_count)))
 
     async def _split_into_stripes(self, pair: SnapshotPair, chunk: Chunk) -> None:
         if (stripe_count := min(self._own.max_reader_count, chunk.size // MIN_STRIPE_SIZE)) > 1:

@@ -104,7 +104,7 @@ class SnapshotSource:
         self._reference = reference
         self._primary_uuid = primary_uuid
         self._lock = asyncio.Lock()
-        self._backoff = Backoff(0.02, 5.0)
+        self._backoff = Backoff(0.02, 1.0)
 
     @contextlib.asynccontextmanager
     async def open_pair(self, locked_table: Table | None = None) -> AsyncIterator[SnapshotPair]:

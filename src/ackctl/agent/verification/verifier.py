@@ -1,9 +1,7 @@
 """Carries out the `VerificationOrder` of one instance, across restarts of the agent and the server."""
 
 import asyncio
-import contextlib
 import time
-from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +12,7 @@ from ackctl.agent.provisioning.throttle import Throttle
 from ackctl.agent.replica.received_log import fetch_observation
 from ackctl.agent.timing import Backoff
 from ackctl.agent.verification.checkpoint import Checkpoint
+from ackctl.agent.verification.checkpoint_file import read_checkpoint, write_checkpoint
 from ackctl.agent.verification.comparison import Comparison
 from ackctl.agent.verification.reference import RemoteRowHasher
 from ackctl.engines.interface import EngineError
@@ -21,9 +20,7 @@ from ackctl.engines.row_hasher import RowHasher
 from ackctl.protocol.configuration import Configuration, ReplicaRole, VerificationOrder
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.verification import VerificationProgress, VerificationState
-from ackctl.transport.files import write_private_file
 
-CHECKPOINT_FILE_NAME = ".ackctl-verification"
 POLL_INTERVAL = 0.25
 SAVE_INTERVAL = 5.0
 START_SHARE = 1 / 4
@@ -69,11 +66,6 @@ class Verifier:
         """The run of the server for whose files `_checkpoint` holds."""
         self._saving: asyncio.Future[None] | None = None
 
-    @property
-    def _path(self) -> Path:
-        """It is in the data directory, so a wipe or a rollback of the rows affects it too."""
-        return self._instance.engine.context.data_directory / CHECKPOINT_FILE_NAME
-
     def follow_configuration(self) -> None:
         """Call for each accepted configuration. A comparison changes no data, so it awaits no fsync."""
         instance, configuration = self._instance, self._instance.state_file.current.configuration
@@ -103,7 +95,8 @@ class Verifier:
                             saved_at = time.monotonic()
                             backoff.reset()
                             await self._save_checkpoint(checkpoint)
-                        self._publish_checkpoint(job, checkpoint)
+                        if checkpoint.report.state is VerificationState.RUNNING:  # A result is stored first.
+                            self._publish_checkpoint(job, checkpoint)
                 finally:
                     task.cancel()
                 if error := task.exception():
@@ -154,9 +147,7 @@ class Verifier:
         stored = self._checkpoint
         # If a crash could not be stored, another scan would repeat it.
         if stored is None or (incarnation != self._incarnation and stored.report.state not in _CRASH_STATES):
-            stored = None
-            with contextlib.suppress(OSError, msgspec.DecodeError):
-                stored = msgspec.json.decode(await asyncio.to_thread(self._path.read_bytes), type=Checkpoint)
+            stored = await asyncio.to_thread(read_checkpoint, instance.engine.context)
         self._checkpoint = stored if stored and stored.has_same_order(checkpoint) else checkpoint
         self._incarnation = incarnation
         return self._checkpoint
@@ -166,7 +157,7 @@ class Verifier:
         if self._saving:
             await asyncio.wait([self._saving])
         is_same_run = self._incarnation == self._instance.state_file.current.incarnation
-        if is_same_run or checkpoint.report.state in _CRASH_STATES:
+        if (is_same_run and self._instance.has_process()) or checkpoint.report.state in _CRASH_STATES:
             self._saving = asyncio.ensure_future(
                 asyncio.to_thread(self._write_file, msgspec.json.encode(checkpoint))
             )
@@ -174,7 +165,7 @@ class Verifier:
 
     def _write_file(self, content: bytes) -> None:
         try:
-            write_private_file(self._path, content, is_durable=True)
+            write_checkpoint(self._instance.engine.context, content)
         except OSError as error:
             self._instance.log.warning("verification_not_stored", error=str(error))
 
