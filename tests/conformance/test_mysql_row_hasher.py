@@ -318,7 +318,7 @@ async def test_a_snapshot_has_exactly_the_transactions_of_its_set(mysql_cluster)
 
     clients = [primary.start_task(insert_rows()) for _ in range(8)]
     row_counts, transaction_counts = [], []
-    for copy in [replica] * 5 + [primary] * 200:
+    for copy in [replica] * 5 + [primary] * 400:
         with contextlib.closing(await copy.engine.get_row_hasher().open_reader()) as reader:
             await reader.reserve_position(status.incarnation, 0, None)
             transaction_counts.append(len(await reader.open_snapshot() - status.applied_set))

@@ -22,12 +22,12 @@ from ackctl.agent.verification.reference import (
     RowReply,
     RowRequest,
 )
-from ackctl.agent.verification.snapshot_pair import MAX_LAG, MAX_PAUSE
+from ackctl.agent.verification.snapshot_pair import HEAD_START, MAX_LAG, MAX_PAUSE
 from ackctl.agent.verification.verifier import get_row_hasher
 from ackctl.engines.interface import EngineError
 from ackctl.engines.row_hasher import RowReader, ScanTooLongError, UnreadableRowsError
 
-READER_EXPIRY = MAX_LAG + 10.0
+READER_EXPIRY = max(MAX_LAG, HEAD_START) + 10.0
 
 
 class _ServedReader:

@@ -21,9 +21,10 @@ PAUSE_RETRY_FACTOR = 10
 MAX_LAG = 60.0
 REFERENCE_TIMEOUT = 60.0
 REFERENCE_SLOWDOWN_FACTOR = 10
-HEAD_START = 10.0
+HEAD_START = 100.0
 """A clone has the damaged pages of its donor, so the replica reads each range first and spares the reference
-a crash. After this time the reference begins too, because its snapshot would expire."""
+a crash. InnoDB reads such a page 100 times before it crashes, which can take 15 s. After `HEAD_START` the
+reference begins too, because its snapshot would expire."""
 
 
 @contextlib.asynccontextmanager

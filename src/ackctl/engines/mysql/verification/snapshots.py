@@ -27,12 +27,14 @@ APPLY_POLL_INTERVAL = 0.5
 
 _PRIMARY_QUERY = """
     SELECT @@global.binlog_order_commits AND (@@global.gtid_owned = '' OR EXISTS (
-        SELECT 1 FROM performance_schema.threads WHERE processlist_state LIKE 'Waiting for semi-sync ACK%'
+        SELECT 1 FROM performance_schema.threads
+        WHERE type = 'FOREGROUND' AND processlist_state LIKE 'Waiting for semi-sync ACK%'
     )) AS is_exact
 """
 """A group's leader holds the commit lock from its wait for acks, through the commits in InnoDB, until it has
 added the group to gtid_executed. A view with a part of a group thus cannot be followed by such a wait, or by
-a moment without owned GTIDs, before gtid_executed changes."""
+a moment without owned GTIDs, before gtid_executed changes. The background thread that receives acks
+shows the same state."""
 _RECEIVED_QUERY = (
     "SELECT CONCAT_WS(',', NULLIF(@@global.gtid_executed, ''), NULLIF(MAX(received_transaction_set), '')) "
     "FROM performance_schema.replication_connection_status WHERE channel_name = ''"
