@@ -79,7 +79,8 @@ def test_every_credential_is_rotated_under_writes_and_during_a_clone(run_script,
         fleet_text = deployment.translate_text(read_blocks("deployment.md", "toml")[0])
         data_size = 'sim.data_size = "16MiB"\n'
         run_script("ackctl wait --config pki/client.toml --timeout 120")
-        apply_fleet(f"{data_size}replicas = 2", "--wait")
+        apply_fleet(f"{data_size}replicas = 2", "")
+        run_script("ackctl adopt '*' --create --wait --config pki/client.toml")
         alice = Client(read_client_settings(tmp_path / "pki/client.toml"))
         first_sequence = alice.call(api.EVENTS, api.EventsRequest(cluster="payments")).events[-1].sequence
         connection = cleanup.enter_context(connect_to_primary(get_status(alice))[1])
