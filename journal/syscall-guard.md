@@ -32,6 +32,9 @@ would also keep the suspended signal thread from stopping. A test sends SIGSTOP 
 Several threads block in the receiving `ioctl`, and one that takes a call starts another if none is idle. No call crosses a queue. The guard's own queries
 can therefore create files without a deadlock. An exemption by thread ID was rejected, because MySQL reuses the thread of a killed session for a client.
 
+A suspended write of 8 KiB took 57 to 74 µs of CPU time, against 6 µs without the filter, and a creation 76 to 89 µs against 12. With a single thread the write took 37 µs, because every idle
+thread wakes in the kernel. A limit of two idle threads instead of three took 102 to 125 µs, probably since threads then start and exit all the time. Parking the surplus threads has not been tried.
+
 | SQL client | Peak RSS of its import | Time |
 |---|---|---|
 | asyncmy with asyncio | 36 MB | 0.21 s |

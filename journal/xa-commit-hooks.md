@@ -27,7 +27,7 @@ That leaves milliseconds, for a statement that only the superuser can run. Killi
 | Suspend the log's sync, and parse the new bytes | The guard would need a cipher, and would parse every event in Python. Not built. |
 | **Suspend the log's sync, and query `gtid_owned`** | One query for each commit group. An owner with the replica's own UUID is a client, which is disconnected. |
 
-The filter selects by descriptor number, so a rotation switches the check on or off. The agent asks for it once a serving replica has seen an XA transaction, remembers that in the
+It cost a median 5% and 12% of the apply rate in two noisy runs, so it is not always on. The filter selects by descriptor number, so a rotation switches the check on or off. The agent asks for it once a serving replica has seen an XA transaction, remembers that in the
 runtime directory, and from then on rotates before it opens a replica's gate. It switches the check off when a promoted server takes writes.
 
 **What stays.** The first XA transaction that an instance sees can be committed there until the next poll, 0.5 s later. Only a check on every replica would close that.
