@@ -195,7 +195,7 @@ def test_transaction_count_of_a_history_is_unknown_until_its_servers_run():
     assert describe_history().endswith(f"transactions={world.nodes['db-3'].held.bit_count()})")
 
 
-@mark_known_issue("a lost store whose hosts are all omitted equals a first installation")
+@mark_known_issue("once the list of hosts is confirmed, a cluster on omitted hosts looks like a new one")
 def test_fleet_file_without_any_host_of_a_lost_cluster_creates_no_second_one():
     world = liveness.create_ready_world(2, 1, 1)
     restore.restore_store(world, None)

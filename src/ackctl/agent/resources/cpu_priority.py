@@ -1,4 +1,4 @@
-"""On a host that is short of CPU, a resize slows down before a write does (journal/cpu-pressure.md)."""
+"""On a host short of CPU, a resize slows down before a write does (journal/cpu-pressure.md)."""
 
 import asyncio
 import contextlib

@@ -21,7 +21,10 @@ def _is_congested(law: RateLaw, previous: LatencyFeedback, current: LatencyFeedb
 
 
 class TailRateLaw(RateLaw):
-    """A probe is far past a disk's capacity when the congestion shows (journal/resize-does-not-yield.md)."""
+    """A probe is far past a disk's capacity when the congestion shows.
+
+    journal/resize-does-not-yield.md has the measurements.
+    """
 
     back_off_factor = 0.6
     cruise_factor = 0.7

@@ -2,7 +2,8 @@
 
 Several steps need a barrier's evidence within `max_replica_lag` of its request. In a first-come queue that
 is longer than this, every cluster misses the deadline and requests another barrier, for ever. So the cluster
-that has most recently stored a step goes first, and new work waits (journal/control-plane-scale.md).
+that has most recently stored a step goes first, and new work waits
+(journal/control-plane-scale.md).
 """
 
 import asyncio

@@ -1,1 +1,1 @@
-"""Applies the backlog of a copy that does not count yet in batches. See journal/fast-catch-up.md."""
+"""Applies the backlog of an unsynced copy in batches (journal/batched-catch-up.md)."""
