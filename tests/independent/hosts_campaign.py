@@ -62,7 +62,9 @@ def apply_spec(experiment: Experiment, agents: list[str], settings: str) -> None
     experiment.fleet.fleet_file.write_text(
         f'[limits]\nclones_per_host = 4\n{hosts}[clusters.{CLUSTER}]\nengine = "mysql"\n{spec}{settings}'
     )
-    experiment.fleet.run_command("apply", str(experiment.fleet.fleet_file), "--wait")
+    experiment.fleet.run_command("apply", str(experiment.fleet.fleet_file))
+    # A new store creates no cluster without this confirmation. It changes no existing cluster.
+    experiment.fleet.run_command("adopt", CLUSTER, "--create", "--wait")
 
 
 def purge_logs(run: FeatureRun) -> None:
