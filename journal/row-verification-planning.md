@@ -38,5 +38,9 @@ for the 3 hours of a clone. It now stays attached, and acks only while fewer tha
   turn, after it had donated the next one. 3 of the first 40 schedules never ended. A replica with a pending suspicion no longer donates.
 - **A removal that could not finish.** The only remaining acker diverged after another replica was detached. It counts in no proof, and the leaving replica kept the
   only free host. Such a removal is now cancelled.
+- **A host that was never freed.** During another replacement, a diverged copy counted as the successor that would free a host. 6 of about 100 schedules stopped.
+- **A wait for nothing.** A replica whose provisioning had failed, and that caught up after all, waited as a planned removal, but no comparison was ordered for it.
+
+A scenario with a locked replica showed that such a replica must not be a reference, since its applier can wait for hours.
 
 The model runs a comparison in one step, so it does not cover changes of the reference in the middle of one.
