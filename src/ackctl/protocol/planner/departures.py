@@ -9,6 +9,9 @@ from ackctl.protocol.steps.verification import BeginDeparture, EndDeparture
 from ackctl.protocol.verification_reasons import AwaitingVerification, VerificationFailed
 from ackctl.protocol.view import ClusterView
 
+MAX_COMPARED_LAG = 60.0
+"""Seconds. An agent does not wait for a copy that is further behind, and only reports a blocker."""
+
 
 def list_comparable_replicas(view: ClusterView) -> list[InstanceRecord]:
     """Return the replicas whose comparison is awaited. A failed one is, until it is being replaced."""
@@ -71,7 +74,12 @@ def _get_switchover_checks(view: ClusterView) -> dict[str, RowCheck]:
     if view.primary is None or not _is_primary_replaced(view):
         return {}
     check = RowCheck(CheckCause.SWITCHOVER, view.primary.rows.departure_version or view.record.version)
-    replicas = [replica for replica in list_comparable_replicas(view) if not replica.defect]
+    replicas = [
+        replica
+        for replica in list_comparable_replicas(view)
+        # A verified replica that is too far behind for a comparison is no target either.
+        if not (replica.defect or (replica.rows.is_verified and view.get_lag(replica) > MAX_COMPARED_LAG))
+    ]
     replicas = [replica for replica in replicas if not replica.replacement_cause] or replicas[:1]
     return {replica.name: check for replica in replicas if not replica.rows.find_match(check)}
 

@@ -6,6 +6,7 @@ from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer
 from ackctl.protocol.planner.departures import (
+    MAX_COMPARED_LAG,
     get_departure_checks,
     is_change_pending,
     list_comparable_replicas,
@@ -33,9 +34,6 @@ from ackctl.protocol.steps.verification import (
 )
 from ackctl.protocol.verification_reasons import CopiesDiffer, VerificationFailed, VerifyingSuspectTables
 from ackctl.protocol.view import ClusterView, get_peer
-
-MAX_COMPARED_LAG = 60.0
-"""Seconds. An agent does not wait for a copy that is further behind, and only reports a blocker."""
 
 _CAUSE_ORDER = list(CheckCause)
 
