@@ -31,11 +31,13 @@ run that provably has no effect in the cluster.
 - The first design made up a run that an operator had skipped with `event_scheduler = OFF`. The primary now records that state too.
 - The delays of a schedule are in the event's time zone. After the end of daylight saving time, the last completed run appeared an hour later than its `last_executed`, and would have
   been repeated. MySQL now converts each candidate.
+- The last commit's time was taken as a bound on all runs. After a clock had stepped back, or a switchover to a primary whose clock was behind, a failover repeated a run.
+  The bound is now at least the time in `ackctl.event_progress`.
 - `SET GLOBAL event_scheduler = ON` returns before the scheduler's thread has planned the runs, so the agent waits for that thread's idle state.
 
 ## What stays
 
 Row events do not name their scheduled event, and `last_executed` is not logged. A run that was due in the last second before a failed primary's last commit is therefore reported and never repeated.
-The proof by commit time assumes that this primary's clock has not stepped back.
+The proof by commit time assumes that no clock has stepped back between a run and its record in `ackctl.event_progress`.
 
 **Cost.** One more commit in a switchover of a cluster with events. **Tests.** `tests/conformance/test_mysql_missed_events.py`.

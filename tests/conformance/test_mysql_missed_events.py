@@ -90,6 +90,22 @@ async def test_failover_makes_up_only_the_runs_after_the_last_commit(members):
     await assert_final_run_counts(successor, completed=1, missed=1, once=1)
 
 
+async def test_failover_repeats_no_recorded_run_after_a_commit_with_an_earlier_time(members):
+    """Such a commit is from a primary whose clock has stepped back, or is behind that of its predecessor."""
+    primary, successor, acker = members
+    await create_events(primary, successor, completed=3)
+    await wait_until(lambda: successor.execute_as_root("SHOW TABLES FROM ackctl LIKE 'event_progress'"))
+    await wait_until(lambda: successor.execute_as_root("SELECT COUNT(*) FROM ackctl.event_progress"))
+    due_at = await create_events(primary, successor, recorded=8)
+    await primary.execute_as_root("UPDATE ackctl.event_progress SET executed_at = %s", due_at)
+    await successor.wait_until_applied(primary)
+    await primary.engine.stop()
+    await wait_until_after(successor, due_at)
+    await promote_with_acker(successor, acker)
+    await successor.engine.set_gate(is_open=True)
+    await assert_final_run_counts(successor, completed=1)
+
+
 async def test_backup_lock_delays_the_scheduler_of_the_successor(members):
     primary, successor, acker = members
     await create_events(primary, successor, completed=3)

@@ -275,14 +275,16 @@ class EventScheduler:
         elif was_off or self._may_follow_other_primary:
             if events and not server.is_scheduler_on:
                 await self.prepare_promotion(session)
+            progress = await _read_recorded_progress(session) if events else 0
             coverage = find_coverage(
                 events,
                 server.incarnation,
                 await read_executed_set(session),
                 local=self._handover,
                 recorded=await _read_recorded_handover(session) if events else None,
-                last_commit_at=self._last_commit_at,
-                unproved_until=max(server.now, await _read_recorded_progress(session) if events else 0),
+                # A commit can follow a run and have an earlier time, by a clock that is behind.
+                last_commit_at=self._last_commit_at and max(self._last_commit_at, progress),
+                unproved_until=max(server.now, progress),
             )
             await self._set_coverage(session, server, coverage)
             self._last_commit_at = None
