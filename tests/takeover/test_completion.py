@@ -5,6 +5,8 @@ import pytest
 from ackctl.config.mysql_options import SERVER_ID_OFFSET
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.lab.waiting import wait_until
+from ackctl.protocol.failover_marks import add_failover_mark
+from ackctl.protocol.gtid import GtidSet
 from tests.support.adoption import read_findings, run_adopt
 from tests.support.encryption import install_mysqld_with_shared_keyring
 from tests.support.foreign_cluster import SHARED_PASSWORD, TIMEOUT, read_row_ids, run_write_load
@@ -57,6 +59,24 @@ def test_released_cluster_on_another_account_is_adopted(fleet, start_servers, id
         replica.follow_source(primary)
     adopt_servers(fleet, [primary, *reversed(replicas)])
     assert [replica.read_variable("server_id") - id_offset for replica in replicas] == [2, 3]
+
+
+def test_servers_are_adopted_once_they_have_the_same_failover_marks(fleet, start_servers):
+    primary, replica = servers = start_servers(1, 2)
+    primary.enable_source(ack_count=1)
+    replica.follow_source(primary)
+    primary.execute("INSERT INTO app.writes VALUES (1)")
+    wait_until(lambda: read_row_ids(replica.address), "a row", TIMEOUT)
+    for epoch, (first, second) in enumerate([(primary, replica), (replica, primary)]):
+        statement = f"SET GLOBAL gtid_purged = '+{add_failover_mark(GtidSet(), 'earlier', epoch)}'"
+        first.execute(statement)
+        findings = read_findings(run_adopt(fleet, servers, "--dry-run", "--json"))
+        assert {item[1:] for item in findings if item[0] == "blocker"} == {("failover_marks", "host-2")}
+        second.execute(statement)
+    adopt_servers(fleet, servers)
+    fleet.run_command("switchover", "payments", "--wait")
+    replica.execute("INSERT INTO app.writes VALUES (2)")
+    wait_until(lambda: read_row_ids(primary.address) == {1, 2}, "the successor's row", TIMEOUT)
 
 
 @pytest.mark.parametrize("has_acker", [True, False])

@@ -16,6 +16,7 @@ from ackctl.engines.mysql.takeover import options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 from ackctl.engines.mysql.takeover.options import has_own_certificate
 from ackctl.engines.mysql.takeover.report import Finding, Severity
+from ackctl.protocol.failover_marks import exclude_failover_marks, select_failover_marks
 from ackctl.protocol.settings import describe_value_differences
 
 _CONFIRMED_PRIVILEGES = BYPASS_PRIVILEGES | {GRANT_TABLE_ACCESS, "SYSTEM_USER"}
@@ -235,10 +236,16 @@ def check_replica(
             f"PRIVILEGE_CHECKS_USER={', '.join(facts.applier_accounts)} can stop the applier at the first "
             "row of ackctl.markers; set it to NULL"
         )
-    if errant_set := facts.held_set - primary.held_set:
+    if errant_set := exclude_failover_marks(facts.held_set) - primary.held_set:
         problems["errant_gtids"] = (
             f"it holds {errant_set}, which the primary lacks; reconcile the data and commit those GTIDs as "
             "empty transactions on the primary, or omit this server"
+        )
+    marks, primary_marks = select_failover_marks(facts.held_set), select_failover_marks(primary.held_set)
+    if unshared_marks := (marks - primary_marks) | (primary_marks - marks):
+        problems["failover_marks"] = (
+            f"only one of it and the primary has {unshared_marks}, and would refuse the other as its "
+            "replica; add these GTIDs to gtid_purged on each server that lacks them"
         )
     if has_own_certificate(primary) and any(
         facts.variables[n] != primary.variables[n] for n in TLS_OPTION_NAMES

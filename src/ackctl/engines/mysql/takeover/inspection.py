@@ -28,7 +28,6 @@ from ackctl.engines.mysql.status import find_log_number_error
 from ackctl.engines.mysql.takeover.messages import AccountFacts, Channel, ServerFacts
 from ackctl.engines.mysql.takeover.option_lines import read_option_lines
 from ackctl.engines.mysql.takeover.options import GENERATED_CERTIFICATE_NAME, get_cluster_options
-from ackctl.protocol.failover_marks import exclude_failover_marks
 from ackctl.protocol.gtid import GtidSet
 from ackctl.transport.addresses import format_address
 
@@ -107,7 +106,7 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
         (owned,),
         (executed,),
     ) = await session.execute_batch(_FACT_QUERIES)
-    held_set = exclude_failover_marks(GtidSet.parse(executed["gtid_set"]))
+    held_set = GtidSet.parse(executed["gtid_set"])
     for channel in channels:
         held_set |= GtidSet.parse(channel["Retrieved_Gtid_Set"])
     # A replica can hold a commit that still waits for acks on the primary.
