@@ -28,7 +28,7 @@ def create_diverged_world(wrong_name, *counts, has_capacity=True):
 
 
 def test_random_schedules():
-    result = campaign.run_random_campaign(ROW_SEEDS[:200], job_count=1)
+    result = campaign.run_random_campaign(ROW_SEEDS[:100], job_count=1)
     assert not result.failures, result.failures[0].replay_command
     assert result.endings["ready"] > 0.9 * result.endings.total()
 

@@ -87,6 +87,13 @@ def test_upgrade_during_a_resize_fails_no_write(start_old_scenario, old_release,
         asyncio.run(jobs.run_program("mysqldump", "--all-databases", "--single-transaction"))
     assert all(instance.configuration.manifest for instance in fleet.list_instances())
     scenario.resize(remove=scenario.replicas)
+    if engine == "sim":
+        # A simulator process of the previous release has no method that hashes rows.
+        status = scenario.wait_for_status(
+            lambda status: any(item.comparison and item.comparison.blocker for item in status.instances)
+        )
+        assert status.reason_code == "awaiting_verification"
+        fleet.run_command("verify", CLUSTER, "--skip")
     scenario.wait_for_events("delete_instance", 2)
     assert_no_repair(scenario)
     assert scenario.finish() == {}

@@ -80,7 +80,8 @@ class SimRowHasher(RowHasher):
         except EngineError as error:
             if "unknown method" in str(error):
                 raise EngineError(
-                    f"{error}; `ackctl restart` gives it a process that can hash rows"
+                    f"{error}; `ackctl restart` gives it a process that can hash rows, "
+                    "and `ackctl verify --skip` lets a pending change proceed first"
                 ) from error
             raise
         return [TableEntry(TABLE, size, row_count)]
