@@ -7,6 +7,8 @@ from ackctl.protocol import commands
 from ackctl.protocol.gtid import GtidSet
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
+STEP_KINDS = ("promote", "hold_ended", "enable_writes")
+
 
 @pytest.mark.parametrize(
     ("is_held", "has_agent", "is_detached"), [(True, True, False), (True, False, True), (False, True, True)]
@@ -75,3 +77,28 @@ def test_failover_ends_a_hold_only_if_it_needs_that_replica(held_name, is_needed
     assert (cluster.record.primary.instance == held_name) is is_needed
     assert ("hold_ended" in kinds) is is_needed
     assert (held_name in cluster.record.holds) is not is_needed
+
+
+@pytest.mark.parametrize("has_backlog", [False, True])
+def test_floor_that_awaits_a_held_backlog_ends_the_hold_below_max_replica_lag(has_backlog):
+    cluster = PlannedCluster(replicas=3, max_replica_lag=3600.0)
+    cluster.record = commands.hold_instance(cluster.record, "db-2", 3600, cluster.now)
+    cluster.declare(ack_count=2, ack_floor=2)
+    while cluster.record.ack_count == 1:
+        cluster.run_for(0.01)
+        assert cluster.now < 60
+    get_applied_observations, origin = cluster.get_observations, cluster.record.primary.incarnation
+    number = get_applied_observations()["db-2"].held_set.get_last_number(origin)
+    backlog = GtidSet.from_intervals([(origin, number, number)] * has_backlog)
+
+    def get_observations():
+        observations = get_applied_observations()
+        if cluster.record.instances["db-2"].configuration.is_held:
+            held = observations["db-2"]
+            observations["db-2"] = replace(held, applied_set=held.applied_set - backlog, lag_seconds=5.0)
+        return observations
+
+    cluster.get_observations = get_observations
+    cluster.unreachable.add("db-1")
+    kinds = [kind for kind in get_kinds(cluster.run_for(15)).split() if kind in STEP_KINDS]
+    assert kinds == ["promote", *["hold_ended"] * has_backlog, "enable_writes"]

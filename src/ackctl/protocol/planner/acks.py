@@ -225,16 +225,23 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
         yield check_raise_lag(view, replicas) or step
 
 
+def _plan_hold_preemption(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    """A held replica whose applier runs gets `lock_preemption` seconds to reach the read-only `primary`."""
+    record, evidence = view.record, view.get_evidence(primary)
+    replicas = [item for item in view.get_attachable_replicas() if view.is_ack_eligible(item)]
+    unheld_count = sum(view.is_healthy(item) and not item.configuration.is_held for item in replicas)
+    if evidence is None or unheld_count >= record.ack_count:
+        return
+    deadline = record.promoted_at + TIMEOUTS.lock_preemption
+    for replica in replicas:
+        if replica.configuration.is_held and not view.has_applied(replica, evidence.held_set):
+            yield Timer(deadline) if view.now < deadline else PreemptHold(replica.name)
+
+
 def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:
     """Rule 12, for a primary that is read-only outside a switchover."""
     record, caught_up_count = view.record, view.count_synchronized_replicas()
     if record.ack_count == record.durability.min_ack_count or caught_up_count >= record.ack_count:
         yield EnableWrites(record.ack_count)
-    replicas = [item for item in view.get_attachable_replicas() if view.is_ack_eligible(item)]
-    if sum(view.is_healthy(item) and not item.configuration.is_held for item in replicas) < record.ack_count:
-        yield from (
-            PreemptHold(item.name)
-            for item in replicas
-            if item.configuration.is_held and view.is_lagging(item)
-        )
+    yield from _plan_hold_preemption(view, primary)
     yield Wait(AwaitingFloor(primary.name, record.ack_count, caught_up_count))
