@@ -10,7 +10,7 @@ from ackctl.agent.jobs.workers import adjust_worker_limit
 
 @pytest.mark.parametrize(
     ("limit", "idle_core_count", "expected_limit"),
-    [(1, 0.0, 1), (2, 1.0, 1), (16, 1.0, 12), (4, 1.9, 5), (4, 6.0, 10), (12, 15.0, 16)],
+    [(1, 0.0, 1), (2, 1.0, 1), (16, 1.0, 12), (4, 4.9, 4), (4, 6.0, 6), (12, 15.0, 16)],
 )
 def test_the_limit_follows_the_idle_cores(limit, idle_core_count, expected_limit):
     assert adjust_worker_limit(limit, idle_core_count, core_count=16) == expected_limit

@@ -10,14 +10,16 @@ from collections.abc import AsyncIterator
 import psutil
 
 SAMPLE_INTERVAL = 0.25
-MIN_IDLE_SHARE = 0.1
+MIN_IDLE_SHARE = 0.25
+"""A commit passes several threads, and each of them should find an idle core."""
 
 
 def adjust_worker_limit(limit: int, idle_core_count: float, core_count: int) -> int:
     """One worker always runs, so that a job finishes at any load."""
-    if idle_core_count < MIN_IDLE_SHARE * core_count:
+    spare_core_count = idle_core_count - MIN_IDLE_SHARE * core_count
+    if spare_core_count < 0:
         return max(1, limit - max(1, limit // 4))
-    return min(core_count, limit + int(idle_core_count))
+    return min(core_count, limit + int(spare_core_count))
 
 
 def _list_cores() -> set[int]:

@@ -23,7 +23,7 @@ from ackctl.protocol.verification import VerificationProgress, VerificationState
 
 POLL_INTERVAL = 0.25
 SAVE_INTERVAL = 5.0
-START_SHARE = 1 / 4
+START_SHARE = 1 / 16
 
 _CRASH_STATES = (VerificationState.UNREADABLE, VerificationState.REFERENCE_UNREADABLE)
 
