@@ -6,13 +6,18 @@ import signal
 import pytest
 
 from tests.agent.test_log_continuity import wait_for_successor
+from tests.support import agent_harness
 from tests.support.agent_harness import REPLICA
 from tests.support.mysql_agent import run_mysql_agent
 
 pytestmark = pytest.mark.mysql
 
 
-async def test_successor_continues_only_a_relay_log_that_has_every_written_byte(tmp_path, mysqld_path):
+async def test_successor_continues_only_a_relay_log_that_has_every_written_byte(
+    tmp_path, mysqld_path, monkeypatch
+):
+    # The set-up includes a clone.
+    monkeypatch.setattr(agent_harness, "WAIT_TIMEOUT", 240.0)
     async with run_mysql_agent(tmp_path, mysqld_path) as agent:
         await agent.create_cluster(REPLICA)
         first, engine = agent.observations[REPLICA].incarnation, agent.host.instances[REPLICA].engine

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from ackctl.agent.instance.position_file import LogPosition, PositionFile
+from ackctl.engines.mysql.syscall_guard.settings import FINAL_REPORT_NAME
 from ackctl.lab import faults
 from ackctl.lab.experiment import ExperimentFailedError
 from ackctl.lab.waiting import wait_until
@@ -63,6 +64,30 @@ def test_rollback_without_the_agent_blocks_the_failover(start_scenario):
         assert scenario.wait_until_ready().primary == primary
 
 
+@pytest.mark.mysql
+@pytest.mark.parametrize("engine", ["mysql"])
+def test_rollback_of_files_between_two_polls_blocks_the_failover(start_scenario):
+    with start_scenario(**SETTINGS) as scenario:
+        primary, acker = scenario.primary, scenario.replicas[0]
+        with isolate_other_replica(scenario), scenario.inject(faults.Pause(f"agent:{acker}")):
+            scenario.inject(faults.SnapshotDisk(acker))
+            scenario.wait_for_writes(200)
+            outage = scenario.inject(faults.PowerLoss(f"host:{primary}"))
+            scenario.inject(faults.RestoreDisk(acker, is_in_place=True))
+        with outage:
+            scenario.wait_for_status(
+                lambda status: status.state == "blocked" and f"{acker} restarted" in status.reason
+            )
+        assert scenario.wait_until_ready().primary == primary
+
+
+def roll_back_guards_memory(scenario, name):
+    """After a snapshot of the whole machine, the guard reports no byte that the relay log lacks."""
+    path = scenario.fleet.get_instance(name).runtime_directory / FINAL_REPORT_NAME
+    path.unlink(missing_ok=True)
+    path.write_text('{"server_pid": 0, "events": []}')
+
+
 def test_writes_that_an_unobserved_rollback_loses_are_reported_and_their_copy_kept(start_scenario, engine):
     with pytest.raises(ExperimentFailedError) as failure, start_scenario(**SETTINGS) as scenario:
         primary, acker = scenario.primary, scenario.replicas[0]
@@ -73,6 +98,8 @@ def test_writes_that_an_unobserved_rollback_loses_are_reported_and_their_copy_ke
             # The power loss also erases what the primary's agent has observed, so only the log is evidence.
             outage = scenario.inject(faults.PowerLoss(f"host:{primary}"))
             scenario.inject(faults.RestoreDisk(acker, is_in_place=True))
+            if engine == "mysql":
+                roll_back_guards_memory(scenario, acker)
         with outage:
             scenario.wait_for_events("promote")
         (export,) = scenario.wait_for_events("errant_export")
