@@ -19,6 +19,16 @@ said it had committed: 0 to 8. The check therefore permits that many, and marks 
 have an XID and no stored GTID, which discarded an intact copy in the first test. They are now ignored, so a rollback that loses only account statements goes unnoticed.
 The first run also failed on an index with relative names, which MySQL resolves in the directory of `log_bin`. It now gets a copy with absolute ones.
 
+**Intact copies were discarded.** The first version marked a copy as `wiped` whenever it could not explain a GTID. One power loss reaches every member, so that could discard them all.
+
+| Trigger | Cause | Now |
+|---|---|---|
+| A second power loss during the first run | Its commits are durable, and their count in the error log is not. | The state counts the runs, and a repeated run proves nothing. |
+| `ANALYZE TABLE` as the last transaction, with a tagged GTID or a log whose key is on a key server | An unreadable transaction counted as one with rows. | It proves nothing. |
+| `ALTER TABLE t DISABLE KEYS, ALGORITHM = INPLACE` | The pattern expected the statement to end after `KEYS`. | Ignored. No other of about 90 statements had an XID without a stored GTID, on 8.4 and 9.6, on a primary or a replica. |
+
+Without a proof, the copy suspects all of its tables, as with a separate redo volume. A search through `SHOW BINLOG EVENTS` could read any log, but must start at the beginning of a file of 1 GB, and was not built.
+
 **An older log volume** needs no check. The server then claims exactly the rows that it has, and reports those that its log lacks as purged.
 
 **A separate redo or undo volume.** A redo log that is newer than the data files skips changes of any page, which no GTID shows. Refusing that layout would break existing

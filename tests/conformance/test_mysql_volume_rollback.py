@@ -13,6 +13,8 @@ import pytest
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.interface import EngineError
 from ackctl.engines.log_volumes import find_volume_error, load_layout
+from ackctl.engines.mysql.configuration.files import ERROR_LOG_NAME
+from ackctl.engines.mysql.server import log_search
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.lab.tools import install_package
 from tests.support.engine_cluster import SMALL_FOOTPRINT_OPTIONS, EngineCluster, get_result, wait_until
@@ -25,6 +27,7 @@ STATEMENTS_WITHOUT_ROWS = """
     DROP DATABASE IF EXISTS absent;
     DROP USER IF EXISTS absent; DROP VIEW IF EXISTS app.absent; DROP PROCEDURE IF EXISTS app.absent;
     DROP TRIGGER IF EXISTS app.absent; DROP EVENT IF EXISTS app.absent; ALTER TABLE app.t DISABLE KEYS;
+    ALTER TABLE app.t DISABLE KEYS, ALGORITHM = INPLACE;
     ALTER TABLE app.t; CREATE USER IF NOT EXISTS app; REPAIR TABLE app.t;
     USE app; GRANT USAGE ON *.* TO app; SET DEFAULT ROLE NONE TO app;
     XA START 'empty'; XA END 'empty'; XA PREPARE 'empty'; XA COMMIT 'empty';
@@ -117,6 +120,41 @@ async def test_crash_without_a_rollback_keeps_the_copy_and_every_commit(series_c
     async with server.open_root_session() as session:
         assert committed_ids <= {row["id"] for row in await session.execute("TABLE app.t")}
     assert server.engine.has_data_files() and server.engine.suspect_file.suspects == ()
+
+
+def require_undecided_copy(server):
+    (suspect,) = server.engine.suspect_file.suspects
+    assert suspect.table is None and suspect.blocks_promotion and suspect.doubts_reporter
+    assert server.engine.has_data_files()
+
+
+async def test_power_loss_during_the_recovery_keeps_the_copy(series_cluster):
+    server = await start_server(series_cluster, log_bin="../logs/binlog")
+    await server.promote(1)
+    await server.start_waiting_write("key", "prepared")
+    await server.engine.stop()
+    await server.engine.start()
+    await get_result(server.engine.wait_for_exit())
+    # The commit of the recovery is durable, and its report is not.
+    (server.context.runtime_directory / ERROR_LOG_NAME).write_text("")
+    server.engine = server.engine_class(server.context)
+    await server.start_process()
+    assert await server.execute_as_root("SELECT value FROM app.items") == "prepared"
+    require_undecided_copy(server)
+
+
+@pytest.mark.parametrize("cause", ["key_server", "tag"])
+async def test_unreadable_transaction_keeps_the_copy(mysql_cluster, monkeypatch, cause):
+    def fail_opening(*_):
+        raise EngineError("the key of the log is unavailable")
+
+    server = await start_server(mysql_cluster, log_bin="../logs/binlog")
+    if cause == "key_server":
+        monkeypatch.setattr(log_search, "open_log", fail_opening)
+    gtid_next = "AUTOMATIC:tag" if cause == "tag" else "AUTOMATIC"
+    await server.execute_as_root("SET gtid_next = %s; ANALYZE TABLE app.t", gtid_next)
+    await server.restart_process()
+    require_undecided_copy(server)
 
 
 @pytest.mark.parametrize(

@@ -228,7 +228,7 @@ class MysqlEngine(Engine):
                     password_rotation.LOG_ROTATION_STATEMENT,
                 )
             )
-            await self._process.gtid_check.compare_sets(session)
+            await self._process.gtid_check.compare_sets(session, self.suspect_file)
             await finish_upgrade(session, self.context)
             await asyncio.to_thread(record_program, self.context, self.find_process())
             await remove_statement_channel(session)

@@ -7,6 +7,7 @@ server would then claim transactions whose rows it lacks. Two runs therefore pre
 2. A run without the log, which writes InnoDB's own GTIDs to a file.
 
 InnoDB has no GTID for a transaction that the first run has completed, so that run's counts are kept.
+Only a proven loss discards the copy, because one power loss can bring every member here.
 """
 
 import contextlib
@@ -49,15 +50,21 @@ _COMMON_ARGUMENTS = (
 )
 """No client or agent finds the socket, and the list of cached pages stays as the crash has left it."""
 _EXAMINED_EVENT_COUNT = 3
+_MAX_UNREADABLE_COUNT = 10
+"""Each search that fails can read a whole log file."""
 _XID_PATTERN = re.compile(r"/\* xid=\d+ \*/\Z")
 _POSSIBLE_NO_OP_PATTERN = re.compile(
-    r"(?i)(?:^|` ; )(?:GRANT|REVOKE|SET|(?:CREATE|ALTER|DROP|RENAME) (?:USER|ROLE))\b|\b(?:DIS|EN)ABLE KEYS$"
+    r"(?i)(?:^|` ; )(?:GRANT|REVOKE|SET|(?:CREATE|ALTER|DROP|RENAME) (?:USER|ROLE))\b|\b(?:DIS|EN)ABLE KEYS\b"
 )
 """These have an XID, but InnoDB stores no GTID for one that changes nothing."""
 _PAGE_FILES_REASON = (
     "it has crashed with its redo log or undo files on another volume, which may have been rolled back"
 )
 """A redo log that is newer than the data files skips changes of any page, which no GTID shows."""
+_UNDECIDED_REASON = (
+    "InnoDB has no GTID for its last logged transactions, and an interrupted recovery or an unreadable log "
+    "does not show whether its data volume was rolled back"
+)
 
 
 class _Phase(Enum):
@@ -71,6 +78,8 @@ class _Kind(Enum):
     XA = "xa"
     WITHOUT_GTID = "without_gtid"
     """InnoDB need not store its GTID, as for FLUSH or an empty transaction."""
+    UNREADABLE = "unreadable"
+    """Its GTID has a tag, or the key of its log is on a key server."""
 
 
 class _State(msgspec.Struct, frozen=True):
@@ -79,6 +88,8 @@ class _State(msgspec.Struct, frozen=True):
     """The internal transactions that the recovery has committed."""
     branch_count: int = 0
     """The XA branches that it has prepared or ended."""
+    recovery_run_count: int = 0
+    """Above 1, an interrupted run may have completed transactions that the counts lack."""
     stored_set: str = ""
 
 
@@ -95,7 +106,8 @@ def _add_recovery_counts(state: _State, error_log: str) -> _State:
 
 
 def _classify_transaction(events: list[Row]) -> _Kind:
-    """An unreadable transaction counts as one with rows."""
+    if not events:
+        return _Kind.UNREADABLE
     texts = [event["Info"] for event in events if event["Event_type"] != "Transaction_payload"]
     first, second, *_ = (*texts, "", "")
     if first.startswith("XA START"):
@@ -182,7 +194,9 @@ class StoredGtidCheck:
             return ()
         if state.phase is _Phase.RECOVERY:
             phase = _Phase.READ if self.has_finished_run() else _Phase.RECOVERY
-            self._store_state(replace(_add_recovery_counts(state, self._read_error_log()), phase=phase))
+            run_count = state.recovery_run_count + (phase is _Phase.RECOVERY)
+            state = _add_recovery_counts(state, self._read_error_log())
+            self._store_state(replace(state, phase=phase, recovery_run_count=run_count))
             if phase is _Phase.RECOVERY:
                 index_path = self._copy_index()
                 return (
@@ -208,23 +222,27 @@ class StoredGtidCheck:
             f"--init-file={script_path}",
         )
 
-    async def compare_sets(self, session: Session) -> None:
+    async def compare_sets(self, session: Session, suspect_file: SuspectFile) -> None:
         """Call before the first status. Raise EngineError, and mark the files, if the data lacks a commit."""
         if (state := self._load_state()) is None:
             return
         # In an earlier phase, something else has started the server, whose start has added the log's GTIDs.
-        if state.phase is _Phase.COMPARISON and (gtid := await self._find_lost_gtid(session, state)):
-            error = (
-                f"data_directory={self._context.data_directory} and its logs are from different moments: "
-                f"InnoDB lacks logged transactions such as {gtid}; a volume was restored or replaced"
-            )
-            log_volumes.store_volume_error(self._context, error)
-            raise EngineError(error)
+        if state.phase is _Phase.COMPARISON and (gtid := await self._find_unexplained_gtid(session, state)):
+            if self._kinds[gtid] is not _Kind.UNREADABLE and state.recovery_run_count <= 1:
+                error = (
+                    f"data_directory={self._context.data_directory} and its logs are from different moments: "
+                    f"InnoDB lacks logged transactions such as {gtid[0]}:{gtid[1]}; "
+                    "a volume was restored or replaced"
+                )
+                log_volumes.store_volume_error(self._context, error)
+                raise EngineError(error)
+            suspect_file.add_suspect(None, _UNDECIDED_REASON, blocks_promotion=True, doubts_reporter=True)
         self._kinds.clear()
         self._state_path.unlink()
         sync_directory(self._state_path.parent)
 
-    async def _find_lost_gtid(self, session: Session, state: _State) -> str | None:
+    async def _find_unexplained_gtid(self, session: Session, state: _State) -> tuple[str, int] | None:
+        """Return a transaction that exceeds the recovery's counts, or else an unreadable one."""
         (server,) = await session.execute(
             "SELECT @@global.gtid_executed AS gtids, @@log_bin_index AS index_path"
         )
@@ -238,13 +256,18 @@ class StoredGtidCheck:
         if len(tail_set) <= state.commit_count:
             return None
         counts: Counter[_Kind] = Counter()
+        unreadable_gtid = None
         for gtid in tail_set.iterate_gtids():
             if gtid not in self._kinds:
                 self._kinds[gtid] = await self._read_kind(session, Path(server["index_path"]), gtid)
             counts[self._kinds[gtid]] += 1
             if counts[_Kind.INTERNAL] > state.commit_count or counts[_Kind.XA] > state.branch_count:
-                return f"{gtid[0]}:{gtid[1]}"
-        return None
+                return gtid
+            if self._kinds[gtid] is _Kind.UNREADABLE:
+                unreadable_gtid = gtid
+            if counts[_Kind.UNREADABLE] > _MAX_UNREADABLE_COUNT:
+                break
+        return unreadable_gtid
 
     async def _read_kind(self, session: Session, index_path: Path, gtid: tuple[str, int]) -> _Kind:
         events: list[Row] = []
