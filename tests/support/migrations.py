@@ -17,6 +17,9 @@ EXTEND_KEY = (
     "MODIFY id BIGINT AUTO_INCREMENT, MODIFY day INT NOT NULL, DROP PRIMARY KEY, ADD PRIMARY KEY (id, day)"
 )
 COPY = "INSERT INTO copy (id) VALUES (1), (2)"
+UNCOUNTED_COPY = "CREATE TABLE copy (id INT) STATS_AUTO_RECALC = 0"
+"""Its estimate of the rows stays 0, as that of any table does for up to 10 s."""
+NUMBER_COPY = f"ALTER TABLE copy {ADD}"
 NUMBER_NULLS = "ALTER TABLE other ADD PRIMARY KEY (id), ALGORITHM = COPY"
 
 
@@ -92,9 +95,32 @@ NUMBERING_MIGRATIONS = [
     f"ALTER TABLE copy {ADD}",
     f"CREATE TABLE copy (id INT) PARTITION BY HASH (id) PARTITIONS 2; {COPY}; "
     "ALTER TABLE copy ADD n INT AUTO_INCREMENT, ADD KEY (n)",
+    f"{UNCOUNTED_COPY}; CREATE TABLE whole LIKE copy; ALTER TABLE whole PARTITION BY HASH (id) PARTITIONS 1; "
+    "INSERT INTO whole VALUES (1), (2); ALTER TABLE whole EXCHANGE PARTITION p0 WITH TABLE copy; "
+    f"{NUMBER_COPY}",
+    f"{UNCOUNTED_COPY}; {COPY}; ALTER TABLE copy RENAME other; ALTER TABLE other RENAME copy; {NUMBER_COPY}",
+    f"{UNCOUNTED_COPY}; {COPY}; TRUNCATE performance_schema.table_io_waits_summary_by_table; {NUMBER_COPY}",
+    "CREATE TABLE other (id INT) STATS_AUTO_RECALC = 0; INSERT INTO other VALUES (1), (2); "
+    f"{UNCOUNTED_COPY}; "
+    "DROP TABLE copy; ALTER TABLE other RENAME copy; CREATE INDEX i ON copy (id) ALGORITHM = COPY; "
+    f"{NUMBER_COPY}",
+    f"CREATE TABLE copy (id INT) STATS_PERSISTENT = 0; {COPY}; OPTIMIZE TABLE copy; {NUMBER_COPY}",
+    f"CREATE TABLE copy (id INT KEY) STATS_PERSISTENT = 0; {COPY}; DROP INDEX `PRIMARY` ON copy; "
+    f"{NUMBER_COPY}",
+    f"{UNCOUNTED_COPY}; DROP TABLE copy; {UNCOUNTED_COPY} TABLESPACE innodb_system; {COPY}; "
+    f"{NUMBER_COPY}, TABLESPACE innodb_file_per_table",
     "ALTER TABLE nullable ADD CONSTRAINT pk PRIMARY KEY (id), ALGORITHM = COPY",
     "ALTER TABLE nullable ADD note INT; ALTER TABLE nullable CHANGE ID number BIGINT AUTO_INCREMENT",
     f"RENAME TABLE nullable TO other; {NUMBER_NULLS}",
+    f"ALTER TABLE nullable RENAME other; {NUMBER_NULLS}",
+    "CREATE TABLE other LIKE t; ALTER TABLE other MODIFY id SERIAL NULL; INSERT INTO other VALUES (); "
+    f"UPDATE other SET id = NULL; {NUMBER_NULLS}",
+    f"CREATE TABLE IF NOT EXISTS keyless (id INT); {ALTER} {ADD}",
+    f"CREATE TABLE copy (id INT); SET binlog_format = STATEMENT; {COPY}; {NUMBER_COPY}",
+    _alter_names("NOT NULL", f"ADD UNIQUE (name), {ADD}"),
+    _alter_names("UNIQUE", f"{ADD_COLUMN}, ADD PRIMARY KEY (id, name)"),
+    _alter_codes(f"DROP PRIMARY KEY, {ADD_COLUMN}, ADD PRIMARY KEY (day, id), ADD KEY (id)"),
+    _alter_counted("MODIFY id INT, ADD number SERIAL, RENAME TO other"),
     "CREATE TABLE other LIKE nullable; INSERT INTO other VALUES (); "
     f"UPDATE other SET id = NULL; {NUMBER_NULLS}",
     _alter_names("UNIQUE", f"MODIFY name CHAR(9) NOT NULL, {ADD}"),
@@ -136,6 +162,13 @@ HARMLESS_MIGRATIONS = [
     "ALTER TABLE copy MODIFY id INT NOT NULL AUTO_INCREMENT, AUTO_INCREMENT = 3",
     "ALTER TABLE nullable MODIFY id BIGINT AUTO_INCREMENT NULL",
     "ALTER TABLE nullable MODIFY day BIGINT",
+    f"RENAME TABLE t TO other; {NUMBER_NULLS}",
+    f"CREATE TABLE other LIKE nullable; {NUMBER_NULLS}; INSERT INTO other VALUES ()",
+    "CREATE TABLE copy (id INT) PARTITION BY HASH (id) PARTITIONS 3; "
+    "ALTER TABLE copy ADD n INT AUTO_INCREMENT, "
+    "ADD KEY (n)",
+    "LOCK TABLES keyed WRITE; ALTER TABLE keyed DISABLE KEYS; "
+    "ALTER TABLE keyed MODIFY id BIGINT AUTO_INCREMENT",
     "UPDATE nullable SET id = 7; ALTER TABLE nullable MODIFY id INT NOT NULL; "
     "ALTER TABLE nullable MODIFY id INT AUTO_INCREMENT",
     f"{ALTER} FORCE, ADD note INT -- , {ADD}\n/* , {ADD} */ /*!99999 , {ADD} */ # , {ADD}",
@@ -174,6 +207,8 @@ DEPENDENT_ELEMENTS = [
     "value TEXT AS (CONCAT('it''s \\\\', paid_at, '')) STORED",
     "KEY ((DATE(paid_at)))",
     "CHECK (due_at > paid_at)",
+    "CHECK (paid_at BETWEEN sent_at AND due_at)",
+    "value INT AS (ISNULL(NULLIF(HOUR(paid_at), 1))) STORED",
     "value TIMESTAMP CONSTRAINT {table}_limit CHECK (HOUR(value) < 9)",
     "value DECIMAL(20, 10) AS (id / 3) STORED",
     "value DOUBLE AS (rate + ROUND(id / 3.5, 8)) STORED",
@@ -186,6 +221,8 @@ INDEPENDENT_ELEMENTS = [
     "value INT AS (HOUR(paid_at)), KEY (paid_at)",
     "value DATE AS (DATE(due_at)) STORED",
     "value INT AS (IF(paid_at IS NOT NULL, 1, NULL)) STORED",
+    "value INT AS (IF(ISNULL(paid_at), 1, NULL)) STORED",
+    "CHECK (paid_at BETWEEN sent_at AND créé)",
     "value INT DEFAULT (HOUR(paid_at))",
     "value TEXT AS (CONCAT('it''s 1/2 `paid_at`', id, '/')) STORED",
     "value DECIMAL(20, 2) AS (id * 0.01 + id DIV 3) STORED",

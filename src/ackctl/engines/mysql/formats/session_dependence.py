@@ -72,11 +72,14 @@ class _ExpressionReader:
         )
 
     def _uses_time_zone(self, nodes: Sequence[Node]) -> bool:
+        if list(nodes[1::2]) == ["between", "and"] and set(map(self._get_type, nodes[::2])) == {"timestamp"}:
+            return False
         for operand in split_list(nodes, _OPERAND_DELIMITERS):
             for index, node in enumerate(() if self._is_timestamp_comparison(operand) else operand):
                 suffix = tuple(operand[index + 1 : index + 3])
                 if isinstance(node, list):
-                    if self._uses_time_zone(node):
+                    is_null_test = len(node) == 1 and operand[index - 1 : index] == ["isnull"]
+                    if not (is_null_test and isinstance(node[0], str)) and self._uses_time_zone(node):
                         return True
                 elif suffix and isinstance(suffix[0], list):
                     if node == "from_unixtime":

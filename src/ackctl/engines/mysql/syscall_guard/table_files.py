@@ -6,7 +6,6 @@ from before an ALTER TABLE, and the uncommitted one of a CREATE TABLE.
 
 import contextlib
 import errno
-import functools
 import os
 import re
 import threading
@@ -55,23 +54,20 @@ _VARIABLE_QUERY = """
     WHERE thread_id = %s AND variable_name = %s
 """
 _SQL_MODE_FLAGS = {"ANSI_QUOTES": ANSI_QUOTES, "NO_BACKSLASH_ESCAPES": NO_BACKSLASH_ESCAPES}
-_RENAME_COUNT_QUERY = "SHOW GLOBAL STATUS LIKE 'Com_rename_table'"
+_CHANGE_COUNTERS = tuple(
+    f"Com_{name}"
+    for name in ("alter_table", "create_index", "drop_index", "optimize", "rename_table", "truncate")
+)
+"""These statements can give a table rows from another file, or reset its count of inserts."""
+_CREATION_COUNTER = "Com_create_table"
+_COUNTERS_QUERY = "SHOW GLOBAL STATUS WHERE variable_name IN %s"
+"""The server counts a statement at its start."""
 _ROW_COUNTS_QUERY = """
     SELECT (SELECT count_insert FROM performance_schema.table_io_waits_summary_by_table
             WHERE object_type = 'TABLE' AND object_schema = %s AND object_name = %s),
         (SELECT enabled = 'YES' FROM performance_schema.setup_instruments
             WHERE name = 'wait/io/table/sql/handler')
 """
-_ROW_ESTIMATE_QUERY = (
-    "SELECT 1 FROM mysql.innodb_table_stats WHERE database_name = %s AND table_name = %s AND n_rows"
-)
-"""Finds rows that have arrived with a file, as by EXCHANGE PARTITION or IMPORT TABLESPACE."""
-
-
-@functools.lru_cache(4)
-def _parse_statement(text: str, schema: str, sql_mode: int) -> TableStatement | None:
-    """A statement creates a file for each partition."""
-    return parse_table_statement(split_tokens(text, sql_mode), schema)
 
 
 def _explain_dependence(old_parts: dict[str, str], new_parts: dict[str, str]) -> str | None:
@@ -99,14 +95,16 @@ class TableFileHook:
     def __init__(self, server: GuardedServer) -> None:
         self._server = server
         self._lock = threading.Lock()
-        self._rename_counts: dict[TableName, str] = {}
-        """Com_rename_table at the creation of each table that has not been rebuilt with rows since."""
+        self._change_counts: dict[TableName, int] = {}
+        """The sum of `_CHANGE_COUNTERS` when each new table was last known to be empty."""
+        self._passed_statement: tuple[int, int, int] | None = None
+        """Its thread and the counters. A statement creates a file for each partition."""
 
     def handle_creation(self, call: FileCreation) -> None:
         if not (call.path.endswith(".ibd") and self._is_in_schema_directory(call) and _is_client(call)):
             return
         try:
-            refusal = self._explain_refusal(call.thread_id)
+            refusal = self._examine_statement(call.thread_id)
         except Exception as error:
             refusal = f"refused a statement that could not be examined, so run it again: {error!r}"
         if refusal:
@@ -160,11 +158,22 @@ class TableFileHook:
         ]
         return next(iter(build_definitions(results).values()), None)
 
-    def _explain_refusal(self, os_thread_id: int) -> str | None:
+    def _examine_statement(self, os_thread_id: int) -> str | None:
+        counters = dict(self._query(_COUNTERS_QUERY, (_CREATION_COUNTER, *_CHANGE_COUNTERS)))
+        change_count = sum(int(counters[name]) for name in _CHANGE_COUNTERS)
+        identity = (os_thread_id, change_count, int(counters[_CREATION_COUNTER]))
+        if identity == self._passed_statement:
+            return None
+        if (refusal := self._explain_refusal(os_thread_id, change_count)) is None:
+            self._passed_statement = identity
+        return refusal
+
+    def _explain_refusal(self, os_thread_id: int, change_count: int) -> str | None:
         ((session_id, thread_id),) = self._query(_THREAD_QUERY, os_thread_id)
         text, schema = self._read_statement_text(session_id)
         sql_mode = self._read_sql_mode(thread_id) if '"' in text or "\\" in text else 0
-        statement = _parse_statement(text, schema, sql_mode)
+        tokens = split_tokens(text, sql_mode)
+        statement = parse_table_statement(tokens, schema)
         if (statement is None or not statement.is_creation) and is_cut_off(text, sql_mode):
             return (
                 "refused a statement with a NUL character, which hides its end; write that character as \\0"
@@ -176,19 +185,15 @@ class TableFileHook:
         if table is None:
             return f"refused {subject}, which is not in the dictionary; send that name in UTF-8"
         if statement.is_creation:
+            self._record_empty_table(statement.table_name, change_count)
             cause = self._explain_creation(statement.table_name, table)
         else:
-            cause = self._explain_alteration(statement, table)
-            if not cause and "/" in split_tokens(text, sql_mode):
+            cause = self._explain_alteration(statement, table, change_count)
+            if not cause and "/" in tokens:
                 cause = self._explain_own_precision(thread_id)
         return cause and f"refused {subject}: {cause}"
 
     def _explain_creation(self, name: TableName, table: TableDefinition) -> str | None:
-        ((_, rename_count),) = self._query(_RENAME_COUNT_QUERY)
-        with self._lock:
-            if len(self._rename_counts) >= MAX_NEW_TABLE_COUNT:
-                del self._rename_counts[next(iter(self._rename_counts))]
-            self._rename_counts[name] = rename_count
         parts = find_dependent_parts(table)
         if parts and (match := _COPY_NAME_PATTERN.fullmatch(name[1])):
             original = self._read_definition((name[0], match[1]))
@@ -196,25 +201,28 @@ class TableFileHook:
                 return None
         return _explain_dependence({}, parts)
 
-    def _explain_alteration(self, statement: TableStatement, old: TableDefinition) -> str | None:
+    def _explain_alteration(
+        self, statement: TableStatement, old: TableDefinition, change_count: int
+    ) -> str | None:
         new = apply_alteration(old, statement)
-        is_empty = self._is_known_empty(statement.table_name)
+        is_empty = self._is_known_empty(statement.table_name, change_count)
         cause = _explain_dependence(find_dependent_parts(old), find_dependent_parts(new))
         return cause or (None if is_empty else explain_row_numbering(old, new, statement))
 
-    def _is_known_empty(self, name: TableName) -> bool:
+    def _record_empty_table(self, name: TableName, change_count: int) -> None:
+        with self._lock:
+            if len(self._change_counts) >= MAX_NEW_TABLE_COUNT:
+                del self._change_counts[next(iter(self._change_counts))]
+            self._change_counts[name] = change_count
+
+    def _is_known_empty(self, name: TableName, change_count: int) -> bool:
         """The statement's lock blocks every read of the table, so only counters can show that.
 
-        The count of inserts starts again when a table is renamed or rebuilt.
+        `change_count` includes the statement itself. No other one may have run since the last examination.
         """
-        if (rename_count := self._rename_counts.get(name)) is None:
-            return False
-        is_empty = (
-            self._query(_ROW_COUNTS_QUERY, *name) == [(0, 1)]
-            and self._query(_RENAME_COUNT_QUERY)[0][1] == rename_count
-            and not self._query(_ROW_ESTIMATE_QUERY, *name)
-        )
-        if not is_empty:
-            with self._lock:
-                self._rename_counts.pop(name, None)
+        with self._lock:
+            previous_count = self._change_counts.pop(name, None)
+        is_unchanged = previous_count in (change_count - 1, change_count)
+        if is_empty := is_unchanged and self._query(_ROW_COUNTS_QUERY, *name) == [(0, 1)]:
+            self._record_empty_table(name, change_count)
         return is_empty
