@@ -19,7 +19,7 @@ The cost is the client's error 1030, which names no cause. The event `ddl_refuse
 | The definition of a new table | The dictionary under `READ UNCOMMITTED`, so `LIKE` and `SELECT` need no parser | |
 | The definition after an `ALTER TABLE` | Its clauses, applied to the committed definition | The dictionary hides the intermediate table. |
 | The statement | `information_schema.processlist`, or `SHOW FULL PROCESSLIST` for a long one | MySQL 9 fails the first while any session has a binary statement. The second ends at a NUL, so such a statement is refused. |
-| Whether the table is empty | The guard saw its creation, and the server has counted no insert and no `RENAME TABLE` since | The statement's exclusive lock blocks `SELECT` and the live statistics. The stored `n_rows` alone is up to 10 s old. |
+| Whether the table is empty | The guard saw its creation, and the server has counted no insert and no statement that can move or rebuild a table since | The statement's exclusive lock blocks `SELECT` and the live statistics. With only `RENAME TABLE` counted, `EXCHANGE PARTITION` and `ALTER TABLE ... RENAME` brought rows unnoticed, because the stored `n_rows` is up to 10 s old. |
 
 An empty table must pass, because `pt-online-schema-change` alters one. It also repeats the original's definition under the name `_NAME_new`, so that name may have
 the original's dependent columns. Otherwise the tool could not convert them.
@@ -46,5 +46,8 @@ a UUID of version 8, where MySQL uses version 1 and 0.5.0 version 4. Every GTID 
 
 The first version read the tables and the tablespaces in two statements. A `DROP DATABASE` between them made five harmless statements suspect. One `UNION` reads both now.
 The scan also finds a GTID event near its offset by the end position in the header, so it no longer [reads the file from its start](log-scan-stalls-switchover.md).
+
+**A renamed suspect.** A comparison finds its table by name, so after a swap it found another table equal. A replica now keeps scanning its log until the manifest shows that its comparison has ended,
+and suspects all tables if a rename names a suspect. Watching for good would start a full comparison at a migration months later. A primary cannot watch, because the end of a comparison sends it no manifest.
 
 **Tests.** `test_mysql_ddl_refusal.py`, `test_mysql_unguarded_numbering.py` and `test_mysql_diverging_ddl.py`.

@@ -106,10 +106,37 @@ async def test_only_tables_in_a_shared_tablespace_are_suspected_under_the_guard(
         f"{NUMBERING}; RENAME TABLE shared TO other, `own-é` TO shared": ["app.other", "app.spare"],
         f"{NUMBERING}, RENAME TO other": ["app.other", "app.spare"],
         f"{NUMBERING}; FLUSH LOCAL BINARY LOGS; DROP TABLE shared, spare": [],
+        f"{NUMBERING}; ALTER TABLE shared TABLESPACE innodb_file_per_table; RENAME TABLE shared TO u": [None],
         "ALTER TABLE `own-é` ADD number SERIAL": [],
         "ALTER TABLE shared ADD note INT": [],
     }
     assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
+
+
+async def test_move_of_a_table_that_awaits_its_comparison_suspects_all_tables(mysql_cluster):
+    """The comparison would otherwise find the table that has taken its name equal."""
+    (server,) = await start_cluster(mysql_cluster)
+    suspect_file, check = server.engine.suspect_file, server.engine._connection.maintenance._numbering_check
+
+    async def list_suspects(statements, *, is_pending):
+        await server.execute_as_root(f"USE app; {statements}")
+        suspect_file.awaits_comparison = lambda _: is_pending
+        await check.examine_log()
+        return [suspect.table for suspect in suspect_file.suspects]
+
+    swap = "RENAME TABLE shared TO other, items TO shared, other TO items"
+    unrelated = "RENAME TABLE items TO other; ALTER TABLE other RENAME items; ALTER TABLE shared FORCE"
+    for statements in (swap, "ALTER TABLE shared RENAME other; CREATE TABLE shared (id INT)"):
+        suspect_file.suspects = ()
+        numbering = f"DROP TABLE shared; {SHARED_TABLE.format('shared')}; {NUMBERING}"
+        assert await list_suspects(numbering, is_pending=True) == ["app.shared"]
+        assert await list_suspects(unrelated, is_pending=True) == ["app.shared"]
+        # The comparison has ended between the statement and the scan.
+        assert await list_suspects(statements, is_pending=False) == [None]
+    suspect_file.suspects = ()
+    assert await list_suspects(f"DROP TABLE other; {numbering}", is_pending=True) == ["app.shared"]
+    await list_suspects("DO 0", is_pending=False)
+    assert await list_suspects(swap, is_pending=False) == ["app.shared"]
 
 
 @pytest.mark.parametrize("interruption", ["reconnection", "crash"])

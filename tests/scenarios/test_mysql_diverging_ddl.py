@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from asyncmy.errors import MySQLError
 
+from ackctl.engines.suspect_file import SuspectFile
 from ackctl.lab import faults
 from ackctl.lab.jobs.mysql import MysqlJobs
 from ackctl.lab.waiting import wait_until
@@ -89,6 +90,23 @@ def test_unguarded_numbering_rebuilds_a_replica_only_if_its_rows_differ(start_sc
 
         run_statements(scenario, f"ALTER TABLE app.counted {ADD_NUMBER}")
         wait_for_equal_numbers(scenario, scenario.run_as_root(scenario.primary, NUMBERS_QUERY))
+
+
+def test_swap_of_a_suspect_table_before_its_comparison_hides_no_difference(start_scenario):
+    def have_suspects():
+        instances = map(scenario.fleet.get_instance, (scenario.primary, *scenario.replicas))
+        return all(SuspectFile(instance.runtime_directory).suspects for instance in instances)
+
+    with start_scenario(replicas=1, host_count=3, rate=20) as scenario:
+        create_counted_table(scenario)
+        run_statements(scenario, "CREATE TABLE app.spare (id INT PRIMARY KEY)")
+        with scenario.inject(faults.Pause("controllers")):
+            run_statements(scenario, f"ALTER TABLE app.counted {ADD_NUMBER}")
+            wait_until(have_suspects, "a suspect on each member", TIMEOUT)
+            run_statements(scenario, "RENAME TABLE app.counted TO app.other, app.spare TO app.counted")
+        assert "app.other" in scenario.wait_for_events("mark_diverged")[0].message
+        scenario.fleet.run_command("replace", CLUSTER, scenario.replicas[0])
+        scenario.wait_until_ready()
 
 
 def test_replica_with_an_unreported_numbering_is_not_elected(start_scenario):

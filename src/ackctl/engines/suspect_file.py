@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -18,8 +19,14 @@ class SuspectFile:
         self._path = runtime_directory / FILE_NAME
         self._lock = threading.Lock()
         self.suspects: tuple[SuspectTable, ...] = ()
+        self.awaits_comparison: Callable[[SuspectTable], bool] = lambda _: False
+        """The agent, which has the configuration, sets this."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.suspects = msgspec.json.decode(self._path.read_bytes(), type=tuple[SuspectTable, ...])
+
+    def list_pending_tables(self) -> frozenset[str]:
+        """Return the tables that a comparison has yet to find by their names."""
+        return frozenset(item.table for item in self.suspects if item.table and self.awaits_comparison(item))
 
     def add_suspect(self, table: str | None, reason: str, **flags: bool) -> None:
         """The arguments are those of `append_suspect`. The suspect is reported even after an OSError."""

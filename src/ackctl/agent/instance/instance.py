@@ -47,6 +47,7 @@ from ackctl.protocol.observation import (
     InstanceState,
     Observation,
 )
+from ackctl.protocol.recovery.rows import awaits_comparison
 from ackctl.protocol.verification import VerificationProgress, VerificationReport
 from ackctl.transport.addresses import format_address
 
@@ -107,11 +108,11 @@ class Instance:
         configuration = state_file.current.configuration
         self.cluster, self.name = configuration.cluster, configuration.instance
         self.log = structlog.get_logger().bind(cluster=self.cluster, instance=self.name)
-        self.engine = host.create_engine(create_instance_context(self.state_file, self.host.settings))
+        self.engine = self._create_engine(create_instance_context(state_file, host.settings))
         if state_file.durable is None and not state_file.current.port and (port := self.engine.read_port()):
             # The state file was lost, and the process may still be running.
             state_file.update(port=port)
-            self.engine = host.create_engine(create_instance_context(state_file, host.settings))
+            self.engine = self._create_engine(create_instance_context(state_file, host.settings))
         self.watches = WatchList()
         self.admissions = AdmissionList()
         self.ack_waits = AckWaitHistory()
@@ -158,6 +159,11 @@ class Instance:
         assert self.state_file.durable is not None
         return self.state_file.durable.configuration
 
+    def _create_engine(self, context: InstanceContext) -> Engine:
+        engine = self.host.create_engine(context)
+        engine.suspect_file.awaits_comparison = lambda item: awaits_comparison(self.configuration, item)
+        return engine
+
     def accept_configuration(self, configuration: Configuration) -> bool:
         """Make `configuration` the next one to fsync, unless its version is not higher."""
         previous = self.state_file.current.configuration
@@ -197,7 +203,7 @@ class Instance:
         context.data_directory.mkdir(exist_ok=True)
         context.runtime_directory.mkdir(exist_ok=True)
         if context != self.engine.context:
-            self.engine = self.host.create_engine(context)
+            self.engine = self._create_engine(context)
         self.declare_secrets()
 
     def declare_secrets(self) -> None:

@@ -3,8 +3,9 @@
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from ackctl.protocol.configuration import INITIAL_VERSION, ManifestRows
+from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, ManifestRows, PrimaryRole
 from ackctl.protocol.defects import Defect, DefectKind
+from ackctl.protocol.findings import SuspectTable
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.rows import ALL_TABLES, CheckCause, RowCheck, RowDifference, RowState
 
@@ -35,3 +36,15 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
     difference = RowDifference(tables=ALL_TABLES, detail="its rows differed before the recovery")
     defect = instance.defect or Defect(DefectKind.DIVERGED, may_still_ack=True)
     return replace(instance, rows=replace(rows, difference=difference), defect=defect)
+
+
+def awaits_comparison(configuration: Configuration, suspect: SuspectTable) -> bool:
+    """Return whether the instance of `configuration` may still be compared for its own `suspect`.
+
+    The end of a comparison sends the replica a new manifest. A primary gets none, and is only a reference.
+    """
+    if configuration.manifest is None or isinstance(configuration.role, PrimaryRole):
+        return False
+    member = dict(configuration.manifest.members).get(configuration.instance)
+    rows = (member.rows if member else None) or ManifestRows()
+    return rows.is_suspect or suspect.sequence > rows.suspect_sequence

@@ -23,6 +23,7 @@ from ackctl.engines.mysql.checks.logged_statements import (
 from ackctl.engines.mysql.connection.sessions import Row, SerialSession, Session
 from ackctl.engines.mysql.formats.log_files import get_header_size, open_log
 from ackctl.engines.mysql.formats.row_numbering import may_number_rows
+from ackctl.engines.mysql.formats.sql_tokens import unquote_name
 from ackctl.engines.mysql.formats.table_statements import parse_table_statement
 from ackctl.engines.page_cache import read_polled_file
 from ackctl.engines.suspect_file import SuspectFile
@@ -35,6 +36,7 @@ _STORE_INTERVAL = 16 * 1024**2
 _REASON = (
     "an ALTER TABLE that the guard could not examine may have numbered its rows differently on each server"
 )
+_MOVE_REASON = "the rows of a suspect table have moved to another name before its comparison"
 _SERVER_QUERY = """
     SELECT @@server_uuid AS server_uuid, @@log_bin_index AS index_path,
         @@global.binlog_checksum != 'NONE' AS has_checksums, @@lower_case_table_names AS has_lowercase_names
@@ -60,10 +62,14 @@ class _Position(msgspec.Struct, frozen=True):
     alter_threads: frozenset[int] = frozenset()
     """Their counted statements may be logged after `offset`."""
     is_guarded: bool = False
+    pending_tables: frozenset[str] = frozenset()
+    """The suspects whose comparison may read them after `offset`."""
 
 
 @dataclass
 class _Scan:
+    pending_tables: frozenset[str]
+    has_moved_pending_table: bool = False
     tables: set[str] = field(default_factory=set)
     """Those of the statements that can number rows."""
     relocated_tables: set[str] = field(default_factory=set)
@@ -76,8 +82,13 @@ class _Scan:
 
     def add_statement(self, logged: LoggedStatement, *, has_lowercase_names: bool) -> None:
         statement = parse_table_statement(logged.tokens, logged.default_schema)
+        if statement.moves_rows if statement else "".join(logged.tokens[:1]).lower() == "rename":
+            self.has_moved_rows |= bool(self.tables)
+            suffixes = tuple(f".{unquote_name(token).lower()}" for token in logged.tokens)
+            self.has_moved_pending_table |= any(
+                name.lower().endswith(suffixes) for name in self.pending_tables
+            )
         if statement is None or statement.is_creation:
-            self.has_moved_rows |= bool(self.tables) and "".join(logged.tokens[:1]).lower() == "rename"
             return
         name = ".".join(statement.table_name)
         name = name.lower() if has_lowercase_names else name
@@ -111,7 +122,9 @@ def _select_suspects(
     """`shared_tables` are the tables that the guard has not covered, or None without a guard."""
     if scan.is_complete and not scan.has_moved_rows and scan.tables <= tables.keys():
         return [*sorted(scan.tables if shared_tables is None else scan.tables & shared_tables)]
-    return [None] if shared_tables is None else [*sorted(shared_tables & tables.keys())]
+    if shared_tables is None or (scan.has_moved_rows and scan.relocated_tables):
+        return [None]
+    return [*sorted(shared_tables & tables.keys())]
 
 
 def _get_log_number(name: str) -> int:
@@ -123,7 +136,10 @@ def _list_logs(index_path: Path) -> list[Path]:
 
 
 class UnguardedNumberingCheck:
-    """Reads the binary log only around an ALTER TABLE. Its position outlives the agent and the server."""
+    """Reads the binary log only around an ALTER TABLE, and while a suspect table awaits its comparison.
+
+    Its position outlives the agent and the server.
+    """
 
     def __init__(
         self,
@@ -150,6 +166,8 @@ class UnguardedNumberingCheck:
         position = self._position
         if position is None or self._has_failed:
             return False
+        if not position.pending_tables <= self._suspect_file.list_pending_tables():
+            return True
         if position.server_uuid != server_uuid:
             position = replace(position, alter_count=0, alter_threads=frozenset())
         if await _read_alter_count(session) != position.alter_count:
@@ -168,6 +186,8 @@ class UnguardedNumberingCheck:
         return []
 
     async def _advance_position(self) -> None:
+        # A comparison that has ended by now has read no statement after the new position.
+        pending_tables = self._suspect_file.list_pending_tables()
         async with self._session.acquire() as session:
             (server,) = await session.execute(_SERVER_QUERY)
             last_path = _list_logs(Path(server["index_path"]))[-1]
@@ -178,11 +198,12 @@ class UnguardedNumberingCheck:
             )
             previous = self._position or position
             is_counted = previous.server_uuid == position.server_uuid and previous.alter_count == alter_count
-            needs_scan = bool(previous.alter_threads) or not is_counted
+            needs_scan = bool(previous.alter_threads or previous.pending_tables) or not is_counted
             if alter_count and (needs_scan or self._position is None):
                 position = replace(position, alter_threads=await _list_alter_threads(session))
         if needs_scan:
             await self._report_suspects(previous, position, server)
+        position = replace(position, pending_tables=pending_tables | self._suspect_file.list_pending_tables())
         is_store_due = offset // _STORE_INTERVAL != previous.offset // _STORE_INTERVAL
         if is_store_due or replace(position, offset=previous.offset) != self._position:
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
@@ -190,6 +211,9 @@ class UnguardedNumberingCheck:
 
     async def _report_suspects(self, previous: _Position, position: _Position, server: Row) -> None:
         scan = await asyncio.to_thread(self._scan_logs, previous, server)
+        if scan.has_moved_pending_table:
+            await asyncio.to_thread(self._suspect_file.add_suspect, None, _MOVE_REASON, blocks_promotion=True)
+            return
         # A log whose key is on a key server is never readable, so a restart alone must suspect nothing.
         has_ended_alteration = not previous.alter_threads <= position.alter_threads or (
             previous.server_uuid == position.server_uuid
@@ -206,7 +230,7 @@ class UnguardedNumberingCheck:
             await asyncio.to_thread(self._suspect_file.add_suspect, table, _REASON, blocks_promotion=True)
 
     def _scan_logs(self, start: _Position, server: Row) -> _Scan:
-        start_number, scan = _get_log_number(start.log_name), _Scan()
+        start_number, scan = _get_log_number(start.log_name), _Scan(start.pending_tables)
         paths = _list_logs(Path(server["index_path"]))
         scan.is_complete = _get_log_number(paths[0].name) <= start_number
         for path in paths:
