@@ -7,6 +7,8 @@ from itertools import islice
 
 from tests.independent.history import History, Read, Write, get_amounts, is_subset, merge_gtid_sets
 
+FAILOVER_MARK_PREFIX = "acc00001-"  # From mysql.md.
+
 
 def get_lowest_floor(history: History, start: float, end: float) -> int:
     earlier_floors = [floor for time, floor in history.floors if time <= start]
@@ -194,6 +196,7 @@ def check_removal_proofs(history: History) -> Iterator[str]:
     """A stop follows a barrier that covers all earlier commits and is on the primary and K others.
 
     A barrier omits the announced no-ops. `check_convergence` would report one that has changed a row.
+    It also omits the failover marks, which are GTIDs without a transaction.
     """
     removal_times, no_op_sets = {}, []
     for event in history.events:
@@ -212,7 +215,12 @@ def check_removal_proofs(history: History) -> Iterator[str]:
             yield f"the proof for {instance} has holders={proof['holders']} at ack_floor={floor}"
         barrier = merge_gtid_sets(dict(proof["barrier"][0]), *no_op_sets)
         for sample in history.primary_samples:
-            if sample.end < removal_times[instance] and not is_subset(sample.committed_set, barrier):
+            transactions = {
+                origin: intervals
+                for origin, intervals in sample.committed_set.items()
+                if not origin.startswith(FAILOVER_MARK_PREFIX)
+            }
+            if sample.end < removal_times[instance] and not is_subset(transactions, barrier):
                 yield f"the barrier {barrier} for {instance} does not cover {sample}"
 
 

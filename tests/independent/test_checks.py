@@ -132,5 +132,12 @@ def test_barrier_may_omit_only_announced_no_ops(first_no_op, is_covered):
     assert ("check_removal_proofs" not in find_violations(history)) == is_covered
 
 
+@pytest.mark.parametrize(("origin", "is_covered"), [("acc00001-443b", True), ("acc00002-443b", False)])
+def test_barrier_may_omit_a_failover_mark(origin, is_covered):
+    history = build_history()
+    history.primary_samples[0].committed_set[origin] = [(1, 1)]
+    assert ("check_removal_proofs" not in find_violations(history)) == is_covered
+
+
 def test_every_check_has_a_defect():
     assert {name for name, _ in DEFECTS} == {check.__name__ for check in CHECKS}
