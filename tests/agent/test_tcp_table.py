@@ -31,3 +31,20 @@ def test_peer_that_is_unreachable_or_has_closed_is_not_responsive(interrupt_peer
         interrupt_peer(peer)
         connection.send(b"heartbeat")
         wait_until(lambda: peer_port not in list_responsive_peer_ports(port), "an unresponsive peer")
+
+
+def test_idle_connection_exceeds_the_max_ack_age_until_its_next_segment():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as peer,
+        server.accept()[0] as connection,
+    ):
+        port, peer_port = server.getsockname()[1], peer.getsockname()[1]
+
+        def list_ports_after_heartbeat():
+            connection.send(b"heartbeat")
+            return list_responsive_peer_ports(port, max_ack_age=0.5)
+
+        wait_until(lambda: not list_responsive_peer_ports(port, max_ack_age=0.5), "an old acknowledgement")
+        assert list_responsive_peer_ports(port) == {peer_port}
+        wait_until(lambda: list_ports_after_heartbeat() == {peer_port}, "a new acknowledgement")

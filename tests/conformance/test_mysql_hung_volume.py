@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import signal
 
 import pytest
 
 from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.server.dump_threads import read_dump_threads
 from tests.support.engine_cluster import POLL_INTERVAL, get_result, wait_until
 from tests.support.syscall_guard import find_guard, inject_fault, read_final_notices, watch_guard
 
@@ -72,3 +74,28 @@ async def test_guard_kills_a_server_that_does_not_close_its_gate(mysql_cluster):
     with hang_volume(primary, "preadv2", "--inject=sendto:error=EPIPE"):
         await get_result(primary.engine.wait_for_exit())
     assert "has hung for" in str(await read_final_notices(primary.engine))
+
+
+async def test_idle_primary_keeps_its_gate_while_its_ackers_answer(series_cluster):
+    """No successor can exist, and without an agent a closure would outlast the hang."""
+    primary, acker, non_acker = await series_cluster.start_members(2, ack_count=1)
+    await acker.attach_to(primary)
+    await non_acker.attach_to(primary, acking=False)
+    async with primary.open_root_session() as session, non_acker.open_root_session() as replica_session:
+        (thread_id,) = (key for key, item in (await read_dump_threads(session)).items() if item.is_acking)
+        os_thread_id = await session.read_value(
+            "SELECT thread_os_id FROM performance_schema.threads WHERE processlist_id = %s", thread_id
+        )
+        await lose_agent(primary)
+        with hang_volume(primary):
+            # The replica's timeout expires twice during the primary's hang.
+            for _ in range(2):
+                await lose_agent(non_acker)
+                with hang_volume(non_acker):
+                    await wait_until(lambda: replica_session.read_value("SELECT @@offline_mode"))
+                await replica_session.execute("SET GLOBAL offline_mode = OFF")
+            assert not await session.read_value("SELECT @@offline_mode")
+            # The acker does not reconnect, and a dump thread that is blocked on the volume never retransmits.
+            acker.send_signal(signal.SIGSTOP)
+            with inject_fault(os_thread_id, "sendto,write:delay_enter=600s"):
+                await wait_until(lambda: session.read_value("SELECT @@offline_mode"))

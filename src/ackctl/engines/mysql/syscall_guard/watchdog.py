@@ -2,10 +2,12 @@
 
 Such a server still answers reads from memory, although it may have a successor or a backlog that it cannot
 apply. The deciding thread uses no file. It acts only if the agent's deadline has passed, an operation on a
-volume of this server does not return, and the server commits nothing.
+volume of this server does not return, and the server commits nothing. Only an agent reopens the gate, so a
+primary keeps it while K ackers answer: a failover disconnects one of any K, so it has no successor.
 """
 
 import contextlib
+import math
 import mmap
 import os
 import threading
@@ -23,6 +25,8 @@ HANG_TIMEOUT = 5.0
 """For any other server. An agent closes the gate after an equally long stall of the log."""
 KILL_TIMEOUT = HANG_TIMEOUT + 2.0
 """For a server that does not close its gate. A kill costs a crash recovery."""
+MAX_ACK_AGE = 2.0
+"""Four heartbeats. A dump thread that is blocked on the volume sends nothing, and so never retransmits."""
 
 _QUERY_TIMEOUT = 0.5
 _STATE_QUERY = """
@@ -30,7 +34,10 @@ _STATE_QUERY = """
         IF(@@global.rpl_semi_sync_source_enabled AND NOT @@global.read_only,
             @@global.rpl_semi_sync_source_wait_for_replica_count, 0),
         (SELECT GROUP_CONCAT(SUBSTRING_INDEX(host, ':', -1)) FROM performance_schema.processlist
-            WHERE command = 'Binlog Dump GTID' AND user LIKE 'ackctl_replica_%')
+            WHERE command = 'Binlog Dump GTID' AND user LIKE 'ackctl_replica_%' AND id IN (
+                SELECT processlist_id FROM performance_schema.threads
+                    JOIN performance_schema.user_variables_by_thread USING (thread_id)
+                WHERE variable_name = 'rpl_semi_sync_replica' AND variable_value != '0'))
 """
 
 
@@ -38,7 +45,9 @@ class ServerState(NamedTuple):
     is_gate_closed: bool
     executed_set: str
     is_isolated: bool
-    """It is a primary, and fewer than K replicas acknowledge its TCP segments."""
+    """It is a primary, and fewer than K ackers have a connection that does not retransmit."""
+    is_confirmed_primary: bool
+    """K ackers have acknowledged a TCP segment within `MAX_ACK_AGE`."""
 
 
 def _start_thread(function: Callable[[], None]) -> threading.Thread:
@@ -97,8 +106,8 @@ class VolumeWatchdog:
             state = self._query_server(self._read_state)
             elapsed = min(time.monotonic() - started_at, INTERVAL + _QUERY_TIMEOUT)
             hang_duration = elapsed + hang_duration * (operation_count == self._operation_count)
-            has_committed = state is not None and state.executed_set != executed_set
-            idle_duration = 0.0 if has_committed else idle_duration + elapsed
+            is_current = state and (state.is_confirmed_primary or state.executed_set != executed_set)
+            idle_duration = 0.0 if is_current else idle_duration + elapsed
             operation_count, executed_set = (
                 self._operation_count,
                 state.executed_set if state else executed_set,
@@ -132,9 +141,17 @@ class VolumeWatchdog:
         return self._read_state()
 
     def _read_state(self) -> ServerState:
-        ((is_gate_closed, executed_set, port, ack_count, replica_ports),) = self._server.execute(
+        ((is_gate_closed, executed_set, port, ack_count, acker_ports),) = self._server.execute(
             _STATE_QUERY, timeout=_QUERY_TIMEOUT
         )
-        responsive_ports = set(map(str, list_responsive_peer_ports(port))) if ack_count else set()
-        responsive_count = len(responsive_ports.intersection((replica_ports or "").split(",")))
-        return ServerState(bool(is_gate_closed), executed_set, responsive_count < ack_count)
+
+        def has_ackers(max_ack_age: float) -> bool:
+            responsive_ports = set(map(str, list_responsive_peer_ports(port, max_ack_age)))
+            return bool(len(responsive_ports.intersection((acker_ports or "").split(","))) >= ack_count)
+
+        return ServerState(
+            bool(is_gate_closed),
+            executed_set,
+            is_isolated=ack_count > 0 and not has_ackers(math.inf),
+            is_confirmed_primary=ack_count > 0 and has_ackers(MAX_ACK_AGE),
+        )
