@@ -159,6 +159,38 @@ async def test_full_tmpdir_only_at_the_commit_fails_nothing(series_cluster, tmpd
     assert await primary.execute_as_root("SELECT COUNT(*) FROM app.payments") == 7
 
 
+@pytest.mark.parametrize(
+    ("beginning", "ending"),
+    [("BEGIN", "COMMIT"), ("XA START 'x'", "XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'")],
+)
+async def test_first_spill_in_the_commit_ends_only_its_session(
+    series_cluster, tmpdir_path, beginning, ending
+):
+    """The event that ends the transaction overflows the cache, so no earlier write has reserved space."""
+    primary = await start_encrypted_primary(series_cluster)
+    await primary.execute_as_root(TABLE)
+    committed_sizes, failed_commit_count = [], 0
+    session_query = "SELECT COUNT(*) FROM performance_schema.processlist WHERE user = 'app'"
+    with fill_tmpdir(primary, tmpdir_path):
+        for size in range(1024**2 - 500, 1024**2, 20):
+            async with primary.open_app_session() as session:
+                try:
+                    await session.execute(f"{beginning}; {INSERT}", size, size)
+                except EngineError:
+                    break
+                try:
+                    await session.execute(ending)
+                    committed_sizes.append(size)
+                except EngineError:
+                    failed_commit_count += 1
+            await wait_until(lambda: primary.execute_as_root(session_query), lambda count: count == 0)
+    assert committed_sizes and failed_commit_count
+    async with primary.open_root_session() as session:
+        assert not await session.execute("XA RECOVER")
+        assert [row["id"] for row in await session.execute("SELECT id FROM app.payments")] == committed_sizes
+    assert await primary.write_row("key")
+
+
 async def test_sort_on_a_full_tmpdir_keeps_its_session(mysql_cluster, tmpdir_path):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
     async with primary.open_app_session() as session:

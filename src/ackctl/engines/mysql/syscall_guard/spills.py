@@ -142,7 +142,7 @@ class SpillHook:
             try:
                 file.reserve_space(size, self._headroom_size)
             except OSError as error:
-                if self._try_abort_transaction(call, file, error):
+                if self._try_abort_transaction(call, file, error, is_first_write=file.get_offset() == 0):
                     return
             try:
                 file.write_in_advance(self._memory, address, size)
@@ -169,14 +169,19 @@ class SpillHook:
             self._server.kill(f"a transaction that may be committing has lost its file in tmpdir: {error}")
             call.fail(errno.EIO)
 
-    def _try_abort_transaction(self, call: SuspendedCall, file: _CacheFile, error: OSError) -> bool:
-        """Return False, and leave `call` unanswered, if the transaction may be in its commit."""
+    def _try_abort_transaction(
+        self, call: SuspendedCall, file: _CacheFile, error: OSError, *, is_first_write: bool = False
+    ) -> bool:
+        """Return False, and leave `call` unanswered, if the transaction may be in a commit group.
+
+        A group logs a cache without a file from memory, so a write with `is_first_write` precedes the group.
+        """
         # The leader of a commit group flushes the files of the other members.
         if call.thread_id != file.owner_thread_id:
             return False
         try:
             ((session_id, is_applier, is_committing),) = self._server.execute(_THREAD_QUERY, call.thread_id)
-            if is_committing:
+            if is_committing and not is_first_write:
                 return False
             # An applier rolls the whole transaction back after an error.
             if not is_applier:
