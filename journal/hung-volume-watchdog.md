@@ -26,6 +26,14 @@ Seconds from `fsfreeze` to the last read of an open session, without an agent, i
 
 No server was killed. A TCP proxy between the hosts makes an isolated primary look connected.
 
+## A primary whose ackers answer
+
+The first version closed the gate of a connected primary too, as the table shows. A hang stops its commits, so with the agents down a stall of 6 s stopped writes until an agent returned.
+A failover disconnects one of any K ackers, so a primary that still has K has no successor. It now keeps its gate.
+
+The absence of retransmissions does not prove that: a dump thread that is blocked on the volume sends nothing. The watchdog therefore needs a TCP acknowledgement
+from each of K ackers within 2 s (`tcpi_last_ack_recv`), which heartbeats provide. A replica that does not ack is not counted, because a failover need not fence it.
+
 ## What stays
 
 A server without a guard has no watchdog. A server on a healthy volume, whose agent is blocked by another server's volume, is one without an agent: only its successor closes its gate, over the network.

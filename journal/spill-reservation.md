@@ -21,6 +21,9 @@ that no writeback has failed.
 kills the server. A call from another thread than the file's creator is always a commit. For the creator, `performance_schema` tells. If that answer were wrong, the
 thread would be the group's leader, for which MySQL aborts by itself.
 
+**Wrong guess.** A commit can need new space after all: its closing event can be the one that overflows the cache. With a full `tmpdir`, a transaction of about 1 MiB minus
+30 bytes killed the server. MySQL appends that event before the commit joins a group, and rolls back if it fails, so a failed reservation at offset 0 now ends only the session.
+
 **What stays.** The server's own last write can fail microseconds after the guard's equal write has succeeded. An encrypted cache is written in pieces of 8 KiB, each of which
 is a suspended call, and a commit makes up to 128 of them under the log's lock.
 
