@@ -43,6 +43,14 @@ thread wakes in the kernel. A limit of two idle threads instead of three took 10
 
 The guard empties `sys.meta_path` once it runs, so a lazy import fails in every test and not only after an upgrade.
 
+## Account statements
+
+The guard's account has a default role, which lets the agent [avoid the ACL lock](account-statement-keeps-the-gate-open.md). For the guard it did the opposite. A `GRANT` invalidates the cache of roles, and the next
+one holds the lock while its commit waits for a hook. On a replica that checks XA commits, each of 31 account statements stalled the applier for the query's timeout of 2 s, and on a primary
+a rotation stalled all commits and went unchecked. The guard's sessions now run `SET ROLE NONE`, and its queries of variables and `performance_schema` need no lock. The test took 69 s before and 10 s after.
+
+The price is that the watchdog cannot close the gate while an account statement hangs on the volume, so it kills that server after 7 s. A login still needs the lock, so a guard that has lost its sessions is blocked until the next other commit.
+
 ## The keyring
 
 The guard opens the keyring and its backup with `O_SYNC`, and syncs their directory. On an ext4 image without `chattr +S`, shut down without a flush just after a

@@ -13,7 +13,7 @@ from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.known_issues import mark_known_issue
-from tests.support.syscall_guard import find_guard
+from tests.support.syscall_guard import find_guard, read_final_notices
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
 
@@ -90,6 +90,23 @@ async def test_xa_commit_on_a_serving_replica_reports_no_success(series_cluster,
     writes = primary.start_task(write_rows())
     assert await end_branch_on_replica(replica, statement) == CR.CR_SERVER_LOST
     assert not writes.done()
+
+
+async def test_consecutive_account_statements_block_no_query_of_the_guard(series_cluster):
+    """Each holds the ACL lock in its commit, and has invalidated the cache of a session with a role."""
+    primary, replica = await start_replica_after_first_xa_transaction(series_cluster)
+    await primary.execute_as_root("SET GLOBAL max_binlog_size = 4096; CREATE USER reader; FLUSH LOCAL LOGS")
+    await replica.wait_until_applied(primary)
+    # The polls of an agent would fill that cache again.
+    for server in (primary, replica):
+        await server.engine.disconnect()
+    await primary.execute_as_root(
+        15 * "GRANT SELECT ON app.* TO reader; REVOKE SELECT ON app.* FROM reader; " + "DROP USER reader"
+    )
+    await wait_until(lambda: replica.execute_as_root("SELECT !SUM(user = 'reader') FROM mysql.user"))
+    for server in (primary, replica):
+        await server.engine.stop()
+        assert await read_final_notices(server.engine) == []
 
 
 async def test_restarted_replica_checks_commits_before_its_gate_opens(mysql_cluster):

@@ -132,7 +132,7 @@ class GuardedServer:
     def _log_in(self, timeout: float) -> Any:
         for password in self.settings.passwords:
             try:
-                return pymysql.connect(
+                session = pymysql.connect(
                     unix_socket=self._socket_path,
                     user=self.settings.user,
                     password=password,
@@ -141,6 +141,10 @@ class GuardedServer:
                     connect_timeout=timeout,
                     read_timeout=timeout,
                 )
+                # With a role, each statement after a GRANT needs the ACL lock, which the next GRANT holds
+                # while its commit waits for a hook.
+                session.query("SET ROLE NONE")
+                return session
             except pymysql.OperationalError as error:
                 if error.args[0] != ER.ACCESS_DENIED_ERROR:
                     raise
