@@ -74,6 +74,8 @@ def test_tuning_options_are_accepted():
         {"innodb_temp_tablespaces_dir": "/mnt/temp"},
         {"innodb_temp_data_file_path": "../../../ibtmp1:12M:autoextend"},
         {"innodb_validate_tablespace_paths": "OFF"},
+        {"innodb_log_writer_threads": "OFF"},
+        {"loose-skip-innodb-log-writer-threads": ""},
         {"max_prepared_stmt_count": "0"},
         {"protocol_compression_algorithms": "zstd"},
         {"thread_handling": "no-threads"},

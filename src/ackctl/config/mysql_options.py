@@ -128,6 +128,7 @@ _REQUIRED_CONSUMERS = (
     "events_transactions_current",
 )
 _REASONS_BY_REQUIRED_SWITCH = {
+    "innodb_log_writer_threads": "a full redo log could deadlock the server's checkpointer",
     "innodb_native_foreign_keys": "REPLACE on a parent row would delete its child rows only on the replicas",
     "innodb_validate_tablespace_paths": "a server would not notice at its start that a table is unreadable",
     **{f"performance_schema_consumer_{name}": _INSTRUMENTATION_REASON for name in _REQUIRED_CONSUMERS},

@@ -93,7 +93,7 @@ class Maintenance:
         )
         self.commit_check = ReplicaCommitCheck(context.runtime_directory)
         self.buffer_pool = BufferPool(session)
-        self.backlog_tuner = BacklogTuner(context, session, process.find_process)
+        self.backlog_tuner = BacklogTuner(session, process.find_process)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)
         self.tablespaces = TablespaceCheck(context, connector, process)

@@ -12,8 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from ackctl.engines.interface import InstanceContext
-from ackctl.engines.mysql.configuration.files import LOG_WRITER_THREADS, is_option_declared
+from ackctl.engines.mysql.configuration.files import LOG_WRITER_THREADS
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.protocol.node.engine_status import EngineStatus
@@ -31,13 +30,7 @@ _WORKERS_QUERY = (
 class BacklogTuner:
     """Valid for one run of the server."""
 
-    def __init__(
-        self,
-        context: InstanceContext,
-        session: SerialSession,
-        find_process: Callable[[], psutil.Process | None],
-    ) -> None:
-        self._context = context
+    def __init__(self, session: SerialSession, find_process: Callable[[], psutil.Process | None]) -> None:
         self._session = session
         self._find_process = find_process
         self._needed_until = -math.inf
@@ -61,8 +54,8 @@ class BacklogTuner:
 
     async def apply_settings(self, session: Session, *, is_tuned: bool) -> None:
         was_tuned, self._is_tuned = self._is_tuned, None
-        if was_tuned is None and not is_option_declared(self._context, LOG_WRITER_THREADS):
-            # A running server can lack them through an earlier agent's tuning, or the default of MySQL 9.
+        if was_tuned is None:
+            # A running server can lack them through an earlier release, or the default of MySQL 9.
             await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
         if hasattr(os, "SCHED_BATCH") and (process := self._find_process()):
             await set_worker_policy(session, process.pid, is_batch=is_tuned)
