@@ -40,6 +40,16 @@ All were run on 8.4.2 and 9.6.0.
 - Scheduling the check like a dictionary scan, at 0.2% of the time: after a run that changed an account, the next came up to 60 s later. It now runs every 2 s.
 - `mysqldump --all-databases` failed at `LOCK TABLES` on `ackctl.foreign_keys_verified`, whose definer from the initialization does not exist. New clusters create that view with `SQL SECURITY INVOKER`.
 
+## What a DBA's ordinary work showed
+
+| Observation | Change |
+|---|---|
+| `REVOKE ALL` without a schema failed with error 3879 on 8.4.2 and 9.6.0, and `REVOKE UPDATE ON *.*` on 8.4.2, even directly after the same account's `GRANT`. MySQL refuses a revoker that has a partial revoke of that privilege. | The procedure `revoke_global`. It accepts only the exact name of a stored account without `SYSTEM_USER`. |
+| After the adoption of a released cluster, `superuser.cnf` could not log in, so no file had a working superuser. Only a rotation replaced the password. | The agent adds its password. It retains the earlier one, with which an interrupted adoption is repeated. |
+| `root.cnf` named a new `ackctl_dba` between its `GRANT ALL` and the `REVOKE`, and a session from then kept `SUPER`. | The file is written afterward. |
+| A new wildcard grant succeeded without any effect. | A warning. |
+| A global `GRANT` is logged with `AS ackctl_dba`, which stops an outside replica that lacks the account. | Only documented. A logged `CREATE USER` by the agent would hold the ACL lock while it waits for acks, and so block the ackers' logins. |
+
 ## What stays
 
 - The superuser, and the accounts that an adoption confirms, have only the earlier detection.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.sessions import (
     MySQLError,
     StatementError,
@@ -96,7 +97,8 @@ ADMINISTRATION = [
 UNRESTRICTED_ROOT = """
     SET sql_log_bin = 0; GRANT ALL ON *.* TO root@localhost WITH GRANT OPTION;
     SET GLOBAL partial_revokes = OFF, GLOBAL log_bin_trust_function_creators = OFF;
-    DROP PROCEDURE ackctl.kill_session; DROP PROCEDURE ackctl.kill_query; DROP USER ackctl_superuser@localhost
+    DROP PROCEDURE ackctl.kill_session; DROP PROCEDURE ackctl.kill_query;
+    DROP PROCEDURE IF EXISTS ackctl.revoke_global; DROP USER ackctl_superuser@localhost
 """
 """The accounts of a server that release 0.5.0 has initialized."""
 
@@ -154,6 +156,40 @@ async def test_administrator_ends_only_the_sessions_of_clients(mysql_cluster):
         assert await get_error_code(primary, f"CALL ackctl.kill_session({session_id})") is None
         with pytest.raises(StatementError):
             await session.execute("DO 0")
+
+
+async def test_administrator_revokes_the_global_privileges_of_ordinary_accounts(series_cluster):
+    """MySQL refuses REVOKE ALL ON *.* to an account with a partial revoke, and 8.4 also REVOKE UPDATE."""
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    user = "o'neil\\ `x`, app"
+    query = "SELECT CONCAT(select_priv, update_priv) FROM mysql.user WHERE user = %s"
+    async with open_administrator_session(primary) as session:
+        await session.execute("CREATE USER %s; GRANT SELECT, UPDATE ON *.* TO %s", user, user)
+        for privileges, expected in (("update", "YN"), ("ALL", "NN")):
+            await session.execute("CALL ackctl.revoke_global(%s, %s, '%%')", privileges, user)
+            await replica.wait_until_applied(primary)
+            assert [await item.execute_as_root(query, user) for item in (primary, replica)] == [expected] * 2
+
+    expected_codes = {
+        "'ALL', 'ackctl_admin', 'localhost'": 1227,
+        "'ALL', 'ackctl_admin', 'LOCALHOST'": 1227,
+        "'ALL', 'ackctl_admin', 'localhost '": 1227,
+        "'ALL', ' ackctl_admin', 'localhost'": 1227,
+        "'ALL', 'root', 'localhost'": 1227,
+        "'ALL', 'ackctl_replica_2', '%'": 1227,
+        "'ALL ON *.* FROM ackctl_admin@localhost #', 'app', '%'": 1210,
+        "NULL, 'app', '%'": 1210,
+    }
+    codes = {
+        arguments: await get_error_code(primary, f"CALL ackctl.revoke_global({arguments})")
+        for arguments in expected_codes
+    }
+    assert codes == expected_codes
+    await primary.execute_as_root("GRANT EXECUTE ON *.* TO app")
+    async with primary.open_app_session() as session:
+        with pytest.raises(StatementError, match="1227"):
+            await session.execute("CALL ackctl.revoke_global('ALL', %s, '%%')", user)
 
 
 async def test_existing_servers_are_restricted_while_the_objects_of_root_run(series_cluster):
@@ -217,6 +253,16 @@ async def test_wildcard_grant_keeps_its_meaning_until_it_is_replaced(mysql_clust
     assert await get_error_code(primary, "DELETE FROM mysql.db") == 1142
 
 
+async def test_status_names_a_new_wildcard_grant_that_has_no_effect(mysql_cluster):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    grants = "CREATE DATABASE `a%`; GRANT ALL ON `a%`.* TO app; GRANT ALL ON `shop\\_%`.* TO app"
+    assert await get_error_code(primary, grants) is None
+    (warning,) = await wait_until(lambda: list_account_warnings(primary))
+    assert "app@% on shop\\_%" in warning and "a%" not in warning
+    assert await get_error_code(primary, "REVOKE ALL ON `shop\\_%`.* FROM app") is None
+    await wait_until(lambda: list_account_warnings(primary), lambda warnings: not warnings)
+
+
 @pytest.mark.parametrize("lock", ["LOCK INSTANCE FOR BACKUP", "FLUSH TABLES WITH READ LOCK"])
 async def test_restriction_waits_for_a_backup_without_blocking_the_agent(mysql_cluster, lock):
     _, replica = await mysql_cluster.start_members(1, ack_count=None)
@@ -241,3 +287,20 @@ async def test_root_with_an_operators_password_is_left_alone(mysql_cluster):
     await primary.engine.stop()
     await primary.engine.start()
     assert read_login(primary.context.runtime_directory / "root.cnf")[0] == "ackctl_dba"
+
+
+async def test_root_cnf_names_a_new_account_only_after_its_restriction(mysql_cluster, monkeypatch):
+    """A session keeps the static privileges of its login."""
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await primary.engine.disconnect()
+    await primary.execute_as_root("ALTER USER root@localhost IDENTIFIED BY 'own'")
+    ensure_login_files, codes = files.ensure_login_files, set()
+
+    def write_and_use_login_files(context, user):
+        ensure_login_files(context, user)
+        codes.add(asyncio.run(get_error_code(primary, "SET sql_log_bin = 0")))
+
+    monkeypatch.setattr(files, "ensure_login_files", write_and_use_login_files)
+    await primary.engine.connect()
+    await wait_until(lambda: list_account_warnings(primary), lambda warnings: codes and not warnings)
+    assert codes == {1227}

@@ -1,5 +1,6 @@
 """`ackctl delete` and `ackctl release` under load."""
 
+import asyncio
 import contextlib
 import shlex
 import subprocess
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from ackctl.lab import faults
 from ackctl.lab.faults.base import FaultInjector
 from ackctl.lab.faults.store import apply_fleet_file
+from ackctl.lab.jobs.mysql import MysqlJobs
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.files import write_private_file
@@ -215,6 +217,12 @@ def test_encrypted_server_starts_with_its_keyring_after_an_import_and_a_second_r
 def test_released_cluster_is_imported_under_another_name(start_fleet):
     fleet = start_fleet(format_fleet_file(engine="mysql", replicas=1), host_count=3)
     instances, processes = release_and_import_cluster(fleet)
+    # The former cluster's login stays valid, because an interrupted adoption is repeated with it.
+    for instance in (*instances, *fleet.list_instances("orders")):
+        for is_superuser in (False, True):
+            asyncio.run(
+                MysqlJobs(fleet, instance).run_program("mysql", "-e", "DO 0", is_superuser=is_superuser)
+            )
     fleet.run_command("delete", CLUSTER, "--confirm", CLUSTER, "--wait")
     fleet.run_command("switchover", "orders", "--wait")
     assert all(process.is_running() for process in processes)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from ackctl.config.mysql_options import UNLIMITED_CONNECTIONS
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.accounts import password_rotation, session_procedures
+from ackctl.engines.mysql.accounts import password_rotation, procedures
 from ackctl.engines.mysql.accounts.privileges import (
     BYPASS_PRIVILEGES,
     SCHEMA_WRITE_PRIVILEGES,
@@ -72,15 +72,19 @@ _GATE_ROLE = AccountName("ackctl_gate", "%")
 _IS_ROOT = f"(user, host) = ('{ROOT_USER}', 'localhost')"
 _STATE_QUERIES = f"""
     SELECT user AS user, host AS host, HEX(authentication_string) AS hash FROM mysql.user
-        WHERE (user, host) IN {tuple(map(tuple, (_ROOT, _DBA, _GATE_ROLE)))};
+        WHERE (user, host) IN {tuple(map(tuple, (_ROOT, _DBA, _SUPERUSER, _GATE_ROLE)))};
     SELECT 1 FROM mysql.proxies_priv WHERE {_IS_ROOT} AND proxied_user = '' AND with_grant;
     SELECT CONCAT(user, '@', host, ' on ', db) AS name FROM mysql.db WHERE NOT @@global.partial_revokes AND (
         INSTR(db, '%') OR INSTR(db, CHAR(92 USING utf8mb3)) OR EXISTS (
             SELECT 1 FROM information_schema.schemata
             WHERE schema_name COLLATE utf8mb3_bin LIKE db AND schema_name COLLATE utf8mb3_bin != db)
+        ) ORDER BY 1 LIMIT 3;
+    SELECT CONCAT(user, '@', host, ' on ', db) AS name FROM mysql.db WHERE @@global.partial_revokes
+        AND (INSTR(db, '%') OR INSTR(db, CHAR(92 USING utf8mb3))) AND NOT EXISTS (
+            SELECT 1 FROM information_schema.schemata WHERE schema_name COLLATE utf8mb3_bin = db
         ) ORDER BY 1 LIMIT 3
 """
-"""The last lists the grants whose meaning partial_revokes would change, as it takes each name literally."""
+"""partial_revokes takes each name literally. The last two list the grants that it would and does affect."""
 
 _Statement = tuple[str, *tuple[object, ...]]
 
@@ -93,7 +97,10 @@ class _ServerState:
     has_gate_role: bool
     has_root_proxy_grant: bool
     wildcard_grants: tuple[str, ...]
-    missing_procedures: tuple[str, ...]
+    ineffective_grants: tuple[str, ...]
+    missing_definitions: tuple[str, ...]
+    accounts_with_foreign_password: tuple[AccountName, ...]
+    """The login files do not work for them, as after the adoption of a released cluster."""
     has_shared_keyring: bool
 
 
@@ -128,8 +135,8 @@ def _plan_changes(state: _ServerState) -> Iterator[_Statement]:
     if state.has_root_proxy_grant and _ROOT in state.administrators:
         # Only a holder may revoke PROXY. The server reads the table at its next start.
         yield (f"UPDATE mysql.proxies_priv SET user = '{SUPERUSER}' WHERE {_IS_ROOT} AND proxied_user = ''",)
-    for name in state.missing_procedures:
-        yield (session_procedures.format_definition(name),)
+    for definition in state.missing_definitions:
+        yield (definition,)
     # Without SYSTEM_USER, the administrator could set the password of such an account, or take it as a role.
     accounts = {account for account, privileges in state.grants.bypass_privileges.items() if privileges}
     for account in sorted(accounts | ({_GATE_ROLE} if state.has_gate_role else set())):
@@ -144,12 +151,18 @@ def _list_warnings(state: _ServerState) -> list[str]:
             "root.cnf can still change the grant tables, because partial_revokes would alter the wildcard "
             f"grants of {', '.join(state.wildcard_grants)}; replace them with grants on exact schema names"
         ]
-    return [
+    warnings = [
         f"{account.user}@{account.host} has {', '.join(sorted(privileges))} through a role or a grant on "
         "the schema mysql, so root.cnf can bypass the log; revoke that with superuser.cnf"
         for account in state.administrators
         if (privileges := state.grants.bypass_privileges[account])
     ]
+    if state.ineffective_grants:
+        warnings.append(
+            f"the wildcard grants of {', '.join(state.ineffective_grants)} have no effect, because "
+            "partial_revokes is on; replace them with grants on exact schema names"
+        )
+    return warnings
 
 
 async def permit_trigger_creation(session: Session, context: InstanceContext) -> None:
@@ -188,7 +201,7 @@ class AdministratorAccounts:
         has_shared_keyring = await self._has_shared_keyring()
         async with reader.acquire() as session:
             state = await self._read_state(session, has_shared_keyring=has_shared_keyring)
-        if _list_missing_accounts(state) or any(_plan_changes(state)):
+        if _list_missing_accounts(state) or any(_plan_changes(state)) or state.accounts_with_foreign_password:
             async with self._control.acquire() as session:
                 if await password_rotation.would_block_account_statement(session, self._context):
                     return ["the restriction of root.cnf waits for a backup or for the applier"]
@@ -204,11 +217,20 @@ class AdministratorAccounts:
                     for user in users:
                         await self._create_account(writer, user)
                 state = await self._read_state(session, has_shared_keyring=has_shared_keyring)
-            # root loses no privilege before superuser.cnf works.
-            await self._write_login_files(state)
+            # root loses no privilege before superuser.cnf works. A new account is not yet restricted.
+            if _ROOT in state.administrators:
+                await self._write_login_files(state)
             async with _open_writer(writer_session) as writer:
                 for statement in dict.fromkeys(_plan_changes(state)):
                     await writer.execute(*statement)
+                for account in state.accounts_with_foreign_password:
+                    # An interrupted adoption is repeated with the login file of the released cluster.
+                    identification = format_identification(derive_password(self._context, account.user))
+                    await writer.execute(
+                        f"ALTER USER %s@%s {identification} RETAIN CURRENT PASSWORD "
+                        "PASSWORD HISTORY 0 PASSWORD REUSE INTERVAL 0 DAY",
+                        *account,
+                    )
         return await self._read_state(session, has_shared_keyring=has_shared_keyring)
 
     async def _create_account(self, writer: StatementWriter, user: str) -> None:
@@ -225,11 +247,13 @@ class AdministratorAccounts:
             await asyncio.to_thread(files.ensure_login_files, self._context, account.user)
 
     async def _read_state(self, session: Session, *, has_shared_keyring: bool) -> _ServerState:
-        accounts, proxy_grants, wildcard_grants = await session.execute_batch(_STATE_QUERIES)
+        results = await session.execute_batch(_STATE_QUERIES)
+        accounts, proxy_grants, wildcard_grants, ineffective_grants = results
         hashes = {AccountName(row["user"], row["host"]): row["hash"] for row in accounts}
         grants = await read_grants(session)
+        derived = {account for account in hashes if await self._is_derived(account.user, hashes[account])}
         # An adopted server's root, or one whose password an operator has changed, is not the agent's.
-        administrators = [_ROOT] if _ROOT in hashes and await self._is_derived(hashes[_ROOT]) else []
+        administrators = [_ROOT] if _ROOT in derived else []
         administrators += [_DBA] if grants.static_privileges[_DBA] else []
         return _ServerState(
             grants=grants,
@@ -237,16 +261,20 @@ class AdministratorAccounts:
             has_gate_role=_GATE_ROLE in hashes,
             has_root_proxy_grant=bool(proxy_grants),
             wildcard_grants=tuple(row["name"] for row in wildcard_grants),
-            missing_procedures=await session_procedures.list_missing_procedures(session),
+            ineffective_grants=tuple(row["name"] for row in ineffective_grants),
+            missing_definitions=await procedures.list_missing_definitions(session),
+            accounts_with_foreign_password=tuple(
+                account for account in (_SUPERUSER, _DBA) if hashes.get(account) and account not in derived
+            ),
             has_shared_keyring=has_shared_keyring,
         )
 
-    async def _is_derived(self, root_hash: str) -> bool:
-        if root_hash not in self._is_derived_by_hash:
-            self._is_derived_by_hash[root_hash] = await asyncio.to_thread(
-                password_rotation.is_derived_hash, self._context, ROOT_USER, root_hash
+    async def _is_derived(self, user: str, stored_hash: str) -> bool:
+        if stored_hash not in self._is_derived_by_hash:
+            self._is_derived_by_hash[stored_hash] = await asyncio.to_thread(
+                password_rotation.is_derived_hash, self._context, user, stored_hash
             )
-        return self._is_derived_by_hash[root_hash]
+        return self._is_derived_by_hash[stored_hash]
 
 
 @contextlib.asynccontextmanager
