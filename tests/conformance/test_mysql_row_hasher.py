@@ -248,6 +248,39 @@ async def test_missing_rows_tables_and_definitions_are_found(mysql_cluster, smal
     }
 
 
+async def test_generated_columns_neither_cause_nor_hide_a_difference(series_cluster, small_chunks):
+    primary, replica = await start_copies(series_cluster)
+    await primary.execute_as_root(
+        # A multi-valued index has no entry for a row whose array is empty.
+        "CREATE TABLE app.arrays (id INT, j JSON, KEY (id, (CAST(j AS UNSIGNED ARRAY)))); "
+        f"{format_insert('app.arrays', 'n, IF(n = 99, JSON_ARRAY(), JSON_ARRAY(n, -n + 1000))')}; "
+        # MySQL does not compute a new virtual column for the existing rows, and reading it fails.
+        "CREATE TABLE app.invalid (id INT PRIMARY KEY, t TEXT); INSERT INTO app.invalid VALUES (1, 'x'); "
+        "ALTER TABLE app.invalid ADD g TEXT AS (t->>'$.a') VIRTUAL; "
+        # A replica parses the expression of CREATE TABLE ... SELECT in another character set.
+        "SET NAMES latin1; "
+        "CREATE TABLE app.selected (id INT PRIMARY KEY, g TEXT AS (CONCAT(id, 'z'))) SELECT 1 AS id; "
+        "CREATE TABLE app.redefined (id INT PRIMARY KEY, g TEXT AS (CONCAT(id, 'a_b')))"
+    )
+    report = await compare_copies(replica, primary, primary)
+    assert report.state is VerificationState.EQUAL, report
+
+    await change_copy(
+        replica,
+        primary,
+        "UPDATE app.arrays SET id = 98 WHERE JSON_LENGTH(j) = 0",
+        "INSERT INTO app.invalid (id, t) VALUES (2, '{}')",
+        "ALTER TABLE app.redefined MODIFY g TEXT AS (CONCAT(id, 'a_c'))",
+    )
+    differences = get_differences(await compare_copies(replica, primary, primary))
+    assert differences.keys() == {"app.arrays", "app.invalid", "app.redefined"}
+
+    await primary.execute_as_root("ALTER TABLE app.invalid DISCARD TABLESPACE")
+    await replica.wait_until_applied(primary)
+    report = await compare_copies(replica, primary, primary, "invalid")
+    assert report.state is VerificationState.REFUSED and "discarded" in report.error
+
+
 DDL_STATEMENTS = (
     "ALTER TABLE changing ADD COLUMN c INT DEFAULT 5",
     "RENAME TABLE changing TO swapped, other TO changing, swapped TO other",

@@ -68,6 +68,31 @@ def test_donor_of_a_wrong_primary_does_not_outvote_the_right_copy():
     assert isinstance(get_reason(world), CopiesDiffer) and "db-1" in list_members(world)
 
 
+def test_clone_of_a_clone_of_a_wrong_primary_does_not_outvote_the_right_copy():
+    world = liveness.create_ready_world(1, 1, 1)
+    rows.change_row(world, "db-2")
+    commands.resize_cluster(world, 2, 1, 1)
+    run_until_idle(world)
+    commands.request_switchover(world, "db-2")
+    run_until_idle(world)
+    controller.store_record(world, record_commands.request_replacement(world.record, "db-3", donor="db-3"))
+    run_until_idle(world)
+    assert world.record.instances["db-4"].cloned_from == "db-3" and "db-3" not in list_members(world)
+    commands.request_verification(world)
+    run_until_idle(world)
+    assert isinstance(get_reason(world), CopiesDiffer) and "db-1" in list_members(world)
+
+
+def test_rebuilt_copy_does_not_outvote_the_right_one_after_a_loss_of_the_store():
+    world = create_diverged_world("db-1", 1, 1, 1)
+    run_until_idle(world)
+    assert list_members(world) == ["db-1", "db-2", "db-3"]
+    restore.restore_store(world, None)
+    Execution(world).run_actions([(restore.apply_fleet_file, ()), (restore.recover_cluster, ())])
+    run_until_idle(world)
+    assert isinstance(get_reason(world), CopiesDiffer) and "db-2" in list_members(world)
+
+
 def test_copy_is_back_in_service_once_the_primary_is_corrected():
     world = create_diverged_world("db-1", 1, 1, 1, has_capacity=False)
     assert world.record.instances["db-2"].has_disputed_rows

@@ -1,5 +1,7 @@
 """When rows are compared, with which reference, and what each result causes. db-1 is the primary."""
 
+from collections import Counter
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -140,7 +142,33 @@ def test_lost_agent_of_the_primary_starts_no_failover_that_has_no_candidate():
 def test_interval_repeats_the_verification():
     cluster = ComparedCluster()
     cluster.declare(verify_interval=5.0)
-    assert get_kinds(cluster.run_for(14)).count("finish_verification") == 3
+    assert get_kinds(cluster.run_for(5.5)).count("start_verification") == 1
+    assert get_kinds(cluster.run_for(15)).count("finish_verification") == 3
+
+
+def test_interval_spreads_the_clusters_of_a_fleet():
+    clusters, start_times = [ComparedCluster(name=f"shard{index}") for index in range(12)], []
+    for cluster in clusters:
+        cluster.declare(verify_interval=1000.0)
+        cluster.run_for(1)
+        cluster.run_for(1100, interval=10)
+        start_times.append(cluster.record.verification.requested_at)
+    assert max(Counter(time % 1000 // 250 for time in start_times).values()) <= len(clusters) / 2
+
+
+def test_interval_does_not_scan_an_unreadable_primary_again():
+    cluster = ComparedCluster()
+    cluster.results["db-2"] = VerificationState.REFERENCE_UNREADABLE
+    cluster.declare(verify_interval=2.0)
+    assert list_comparisons(cluster.run_for(10)) == [("db-2", "db-1")]
+
+
+def test_shorter_interval_replaces_the_scheduled_verification():
+    cluster = ComparedCluster()
+    cluster.declare(verify_interval=10.0**7)
+    assert list_comparisons(cluster.run_for(1)) == []
+    cluster.declare(verify_interval=5.0)
+    assert "finish_verification" in get_kinds(cluster.run_for(7))
 
 
 def test_suspect_table_holds_a_switchover_and_a_removal_until_it_is_compared():
@@ -272,6 +300,9 @@ def test_plan_includes_the_time_of_a_comparison():
     (plan,) = preview_changes([record], {"db": observations}, cluster.resources, cluster.now).clusters
     assert "db-2 with db-1 (request), in about 1h23m" in plan.steps[1].description
     assert plan.estimated_seconds == pytest.approx(10_000, abs=1)
+    record = commands.request_verification(cluster.record, frozenset({"app.a"}), cluster.now)
+    (plan,) = preview_changes([record], {"db": observations}, cluster.resources, cluster.now).clusters
+    assert plan.steps[1].description.endswith("if that is all its data")
 
 
 def test_only_the_copies_of_an_unfinished_growth_are_unverified_after_an_upgrade():

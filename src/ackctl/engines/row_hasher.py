@@ -15,8 +15,8 @@ class UnreadableRowsError(Exception):
     """The storage engine has failed or crashed in a scan. Another attempt would have the same result."""
 
 
-class ScanTooLongError(Exception):
-    """A range that cannot be divided takes longer to read than a snapshot may exist."""
+class ScanRefusedError(Exception):
+    """The range cannot be hashed although the copy is sound, such as one that takes too long to read."""
 
 
 class Table(Struct, frozen=True, omit_defaults=True):

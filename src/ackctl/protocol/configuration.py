@@ -192,6 +192,7 @@ def derive_id(cluster_secret: str, subject: str) -> str:
 class ManifestRows(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """What a recovery needs of a member's `RowState`."""
 
+    ancestors: tuple[str, ...] = ()
     is_unverified: bool = False
     is_diverged: bool = False
     is_suspect: bool = False

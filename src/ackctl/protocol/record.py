@@ -430,8 +430,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     is_imported: bool = False
     """ackctl did not create the cluster."""
     verification: Verification | None = None
-    full_verification_at: float | None = None
-    """When a `verification` of all tables last ended."""
+    verification_due_at: float | None = None
+    """When `verify_interval` starts the next `verification`."""
     verification_error: str | None = None
     """Why no rows are compared until the next request or promotion."""
     is_verification_waived: bool = False

@@ -14,6 +14,7 @@ Tables = frozenset[str]
 ALL_TABLES: Tables = frozenset()
 MAX_TABLE_COUNT = 64
 """A check of more tables becomes a check of all, which bounds the size of the record."""
+MAX_ANCESTOR_COUNT = 16
 
 
 def merge_tables(tables: Tables, other_tables: Tables) -> Tables:
@@ -92,6 +93,8 @@ class RowDifference(Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
 class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     is_cloned: bool = False
     """Its clone copied rows that clients had written. A cluster's first copies receive them by the log."""
+    ancestors: tuple[str, ...] = ()
+    """The donor of those rows, that copy's donor, and so on. A clone without any has an unknown origin."""
     verified_at: float | None = None
     """When all its tables were last found equal to those of the primary or of a verified replica."""
     checks: tuple[RowCheck, ...] = ()
@@ -118,6 +121,9 @@ class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
 
     def find_match(self, check: RowCheck) -> Match | None:
         return next((match for match in reversed(self.matches) if match.satisfies(check)), None)
+
+    def inherit_rows(self, donor_name: str, donor: "RowState") -> "RowState":
+        return replace(self, is_cloned=True, ancestors=(donor_name, *donor.ancestors)[:MAX_ANCESTOR_COUNT])
 
     def add_check(self, check: RowCheck) -> "RowState":
         others = []

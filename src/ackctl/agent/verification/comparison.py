@@ -12,7 +12,7 @@ from ackctl.agent.verification.checkpoint import Checkpoint, Chunk
 from ackctl.agent.verification.reference import UnreadableReferenceError
 from ackctl.agent.verification.snapshot_pair import HashPair, SnapshotPair, SnapshotSource
 from ackctl.engines.interface import EngineError
-from ackctl.engines.row_hasher import KeyRange, RowHasher, ScanTooLongError, Table, UnreadableRowsError
+from ackctl.engines.row_hasher import KeyRange, RowHasher, ScanRefusedError, Table, UnreadableRowsError
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.verification import Difference, DifferenceKind, VerificationState
 
@@ -33,7 +33,7 @@ MAX_FAILURE_COUNT = 20
 _FINAL_STATES: dict[type[Exception], VerificationState] = {
     UnreadableRowsError: VerificationState.UNREADABLE,
     UnreadableReferenceError: VerificationState.REFERENCE_UNREADABLE,
-    ScanTooLongError: VerificationState.REFUSED,
+    ScanRefusedError: VerificationState.REFUSED,
 }
 
 

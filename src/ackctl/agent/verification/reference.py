@@ -17,7 +17,7 @@ from ackctl.engines.row_hasher import (
     RangeHash,
     RowHasher,
     RowReader,
-    ScanTooLongError,
+    ScanRefusedError,
     Table,
     TableEntry,
 )
@@ -85,7 +85,7 @@ class RowReply(Struct, omit_defaults=True):
 
     result: Any = None
     read_error: str | None = None
-    duration_error: str | None = None
+    refusal: str | None = None
 
 
 class RemoteRowHasher(RowHasher):
@@ -109,8 +109,8 @@ class RemoteRowHasher(RowHasher):
             )
             if reply.read_error:
                 raise UnreadableReferenceError(f"on {self._peer.instance} {reply.read_error}")
-            if reply.duration_error:
-                raise ScanTooLongError(reply.duration_error)
+            if reply.refusal:
+                raise ScanRefusedError(reply.refusal)
             return msgspec.convert(reply.result, result_type)
         except (PeerError, msgspec.ValidationError) as error:
             raise EngineError(f"the reference {self._peer.instance} is unavailable: {error}") from error

@@ -25,7 +25,7 @@ from ackctl.agent.verification.reference import (
 from ackctl.agent.verification.snapshot_pair import HEAD_START, MAX_LAG, MAX_PAUSE
 from ackctl.agent.verification.verifier import get_row_hasher
 from ackctl.engines.interface import EngineError
-from ackctl.engines.row_hasher import RowReader, ScanTooLongError, UnreadableRowsError
+from ackctl.engines.row_hasher import RowReader, ScanRefusedError, UnreadableRowsError
 
 READER_EXPIRY = max(MAX_LAG, HEAD_START) + 10.0
 
@@ -104,8 +104,8 @@ class RowRoutes:
             return web.json_response({"error": describe_error(error)}, status=409)
         except UnreadableRowsError as error:
             reply = RowReply(read_error=str(error))
-        except ScanTooLongError as error:
-            reply = RowReply(duration_error=str(error))
+        except ScanRefusedError as error:
+            reply = RowReply(refusal=str(error))
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
     async def _run_request(self, name: str, request: RowRequest) -> object:

@@ -155,13 +155,12 @@ class ClusterRun:
             case steps.ReuseInstance(instance=name):
                 reason = assess_data(self._view, self._initial_record.instances[name])
                 return steps.ReuseInstance(name, reason.describe()).describe()
-            case CompareRows(instance=name):
+            case CompareRows(instance=name, check=check):
                 seconds = estimate_comparison(self._view.observations, self._initial_record, name)
-                return (
-                    f"{step.describe()}, in about {format_duration(round(seconds))}"
-                    if seconds >= 1
-                    else step.describe()
-                )
+                if seconds >= 1:
+                    # The controller knows the size of a copy, but not that of a table.
+                    scope = " if that is all its data" if check.tables else ""
+                    return f"{step.describe()}, in about {format_duration(round(seconds))}{scope}"
             case steps.DeleteInstance(instance=name):
                 return f"prove the removal again and delete the data of {name}"
             case steps.Promote(member=member) if not isinstance(step, steps.PromoteWithDataLoss):

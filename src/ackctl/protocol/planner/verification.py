@@ -1,6 +1,7 @@
 """Rule 20: order the comparisons of rows that are due, and choose their references."""
 
 import functools
+import random
 
 from ackctl.protocol.configuration import ReplicaRole
 from ackctl.protocol.defects import DefectKind
@@ -28,6 +29,7 @@ from ackctl.protocol.steps.verification import (
     EndVerificationWaiver,
     FinishVerification,
     ResumeComparison,
+    ScheduleVerification,
     SkipVerification,
     StartVerification,
     SuspendComparison,
@@ -56,17 +58,27 @@ def plan_verification(view: ClusterView, primary: InstanceRecord) -> Decisions:
     yield from _explain_disputes(view, comparable)
 
 
+def _plan_periodic_verification(view: ClusterView) -> Decisions:
+    """The name selects a fixed offset within the interval, so the clusters of a host do not start at once."""
+    record, due_at = view.record, view.record.verification_due_at
+    if not (interval := record.spec.verify_interval):
+        if due_at is not None:
+            yield ScheduleVerification(None)
+    elif due_at is None or due_at > view.now + interval:
+        offset = random.Random(record.name).random() * interval
+        yield ScheduleVerification(view.now + ((offset - view.now) % interval or interval))
+    elif view.now < due_at:
+        yield Timer(due_at)
+    elif record.completed_generation == record.generation and not (
+        record.is_paused or record.is_verification_waived or record.verification_error
+    ):
+        yield StartVerification(is_periodic=True)
+
+
 def _plan_request(view: ClusterView) -> Decisions:
     record, verification = view.record, view.record.verification
     if verification is None or verification.finished_at is not None:
-        if record.spec.verify_interval and record.completed_generation == record.generation:
-            last_time = record.full_verification_at
-            due_at = view.now if last_time is None else last_time + record.spec.verify_interval
-            is_held = record.is_paused or record.is_verification_waived
-            if view.now < due_at:
-                yield Timer(due_at)
-            elif not is_held:
-                yield StartVerification(is_periodic=True)
+        yield from _plan_periodic_verification(view)
         return
     if record.is_verification_waived:
         yield FinishVerification(verification.differences, "an operator has skipped it")
@@ -120,7 +132,7 @@ def _is_valid_reference(reference: InstanceRecord | None, check: RowCheck) -> bo
 def _list_references(view: ClusterView, replica: InstanceRecord, check: RowCheck) -> list[InstanceRecord]:
     """Return the replicas that can stand in for the primary, the best first.
 
-    A replica that leaves shows exactly what its removal would lose. A clone shares the faults of its donor.
+    A replica that leaves shows exactly what its removal would lose. A clone has the faults of its ancestors.
     """
     references = [
         other
@@ -129,7 +141,7 @@ def _list_references(view: ClusterView, replica: InstanceRecord, check: RowCheck
         and _can_compare(view, other)
         and not _is_busy(view, other)
         and _is_valid_reference(other, check)
-        and not (check.cause is CheckCause.REMOVAL and other.name == replica.cloned_from)
+        and not (check.cause is CheckCause.REMOVAL and other.name in replica.rows.ancestors)
     ]
     return sorted(references, key=lambda other: other.replacement_cause is None)
 

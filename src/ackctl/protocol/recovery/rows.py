@@ -12,6 +12,7 @@ from ackctl.protocol.rows import ALL_TABLES, CheckCause, RowCheck, RowDifference
 
 def summarize_rows(rows: RowState) -> ManifestRows | UnsetType:
     summary = ManifestRows(
+        ancestors=rows.ancestors,
         is_unverified=not rows.is_verified,
         is_diverged=rows.difference is not None,
         is_suspect=bool(rows.suspicions),
@@ -27,7 +28,9 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
     if summary is UNSET:
         return replace(instance, rows=rows)
     is_cloned = rows.is_cloned or summary.is_unverified
-    rows = RowState(is_cloned=is_cloned, suspect_sequence=summary.suspect_sequence)
+    rows = RowState(
+        is_cloned=is_cloned, ancestors=summary.ancestors, suspect_sequence=summary.suspect_sequence
+    )
     if summary.is_suspect or summary.is_diverged:
         check = RowCheck(CheckCause.SUSPECT, INITIAL_VERSION, blocks_promotion=summary.blocks_promotion)
         rows = rows.add_check(check)

@@ -64,10 +64,11 @@ class StartClone(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         if record.instances[self.instance].clone_order is None:
+            rows, donor = record.instances[self.instance].rows, record.instances[self.order.donor.instance]
             # No client has seen a write succeed before the first barrier passes.
-            rows = record.instances[self.instance].rows
-            rows = replace(rows, is_cloned=rows.is_cloned or record.established_ack_count > 0)
-            for check in record.instances[self.order.donor.instance].rows.suspicions:
+            if rows.is_cloned or record.established_ack_count > 0:
+                rows = rows.inherit_rows(donor.name, donor.rows)
+            for check in donor.rows.suspicions:
                 rows = rows.add_check(check)
             record = record_updates.update_instance(
                 record,

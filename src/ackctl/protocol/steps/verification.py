@@ -51,11 +51,11 @@ def _end_comparison(record: ClusterRecord, name: str, now: float) -> ClusterReco
 
 def _may_share_faults(record: ClusterRecord, name: str) -> bool:
     """Return whether a clone can have given the replica `name` and the primary the same wrong rows."""
-    replica, primary = record.instances[name], record.primary_instance
-    if primary and not primary.rows.is_verified and primary.cloned_from in (name, replica.cloned_from):
+    rows, primary = record.instances[name].rows, record.primary_instance
+    if primary is None or primary.name in rows.ancestors or (rows.is_cloned and not rows.ancestors):
         return True
-    donor = record.instances.get(replica.cloned_from or "") if replica.rows.is_cloned else None
-    return donor is not None and (donor is primary or not donor.rows.is_verified)
+    is_related = not primary.rows.ancestors or not {name, *rows.ancestors}.isdisjoint(primary.rows.ancestors)
+    return is_related and not primary.rows.is_verified
 
 
 class RecordSuspectTable(Step, frozen=True):
@@ -115,6 +115,17 @@ class EndDeparture(Step, frozen=True):
         return f"{self.instance} keeps its role"
 
 
+class ScheduleVerification(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+    due_at: float | None
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, verification_due_at=self.due_at)
+
+    def describe(self) -> str:
+        return f"the next periodic verification has due_at={self.due_at}"
+
+
 class StartVerification(Step, frozen=True):
     tables: Tables = ALL_TABLES
     is_periodic: bool = False
@@ -142,7 +153,7 @@ class FinishVerification(Step, frozen=True):
             if instance.rows.comparison and instance.rows.comparison.check.cause is CheckCause.REQUEST:
                 record = _end_comparison(record, name, now)
         if record.verification and not record.verification.tables:
-            record = replace(record, full_verification_at=now)
+            record = replace(record, verification_due_at=None)
         return _update_verification(
             record, is_started=True, finished_at=now, differences=self.differences, error=self.error
         )

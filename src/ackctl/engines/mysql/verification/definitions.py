@@ -12,6 +12,8 @@ _IS_USER_TABLE = "table_schema NOT IN ('mysql', 'sys', 'ackctl', 'performance_sc
 """The members' accounts and markers differ by design."""
 _IS_COVERING_PART = "index_type = 'BTREE' AND sub_part IS NULL AND column_name IS NOT NULL"
 _LABEL_PATTERN = re.compile(rb"'(?:[^']|'')*'")
+_INTRODUCER_PATTERN = re.compile(rb"(?<=[ ,(])_[a-z0-9]+(?=\\')")
+"""A replica parses the literals of CREATE TABLE ... SELECT in its own character set."""
 _LIST_QUERIES = f"""
     SET SESSION information_schema_stats_expiry = 0;
     SELECT table_schema AS schema_name, table_name AS name, IFNULL(data_length, 0) AS data_size,
@@ -44,6 +46,7 @@ class Column(NamedTuple):
     collation: str | None
     label_count: int
     """For an ENUM, the number of its labels."""
+    is_virtual: bool
 
 
 class KeyPart(NamedTuple):
@@ -58,6 +61,8 @@ class Index(NamedTuple):
     is_unique: bool
     is_covering: bool
     """`parts` are all of its parts."""
+    has_expression: bool
+    """It may be multi-valued, and then has any number of entries for a row."""
 
     @property
     def is_primary(self) -> bool:
@@ -71,12 +76,17 @@ class TableDefinition(NamedTuple):
     indexes: dict[str, Index]
     is_partitioned: bool
 
+    @property
+    def stored_columns(self) -> tuple[Column, ...]:
+        """A virtual column follows from these, and computing it can fail."""
+        return tuple(column for column in self.columns if not column.is_virtual)
+
     def find_row_index(self) -> Index | None:
         """Return the index that divides the rows into ranges: the primary key, or the best substitute."""
         if (primary_key := self.indexes.get("PRIMARY")) and not primary_key.parts:
             return None  # The values of another key must not appear in a report.
         return min(
-            (index for index in self.indexes.values() if index.parts),
+            (index for index in self.indexes.values() if index.parts and not index.has_expression),
             key=lambda index: (index.name != "PRIMARY", not index.is_primary, index.name),
             default=None,
         )
@@ -113,6 +123,7 @@ async def read_definition(session: Session, table: Table) -> TableDefinition | N
             row["character_set"],
             row["collation"],
             label_count=len(_LABEL_PATTERN.findall(bytes.fromhex(row["column_type"]))),
+            is_virtual="VIRTUAL GENERATED" in row["extra"],
         )
         for row in column_rows
     }
@@ -120,6 +131,8 @@ async def read_definition(session: Session, table: Table) -> TableDefinition | N
     for row in index_rows:
         rows_by_index.setdefault(row["index_name"], []).append(row)
     indexes = {name: _create_index(name, rows, columns) for name, rows in rows_by_index.items()}
+    for row in column_rows:
+        row["expression"] = _INTRODUCER_PATTERN.sub(b"", b" " + bytes.fromhex(row["expression"]))
     digest = hashlib.sha256(repr((column_rows, index_rows)).encode()).hexdigest()
     return TableDefinition(digest, tuple(columns.values()), indexes, bool(partition_rows))
 
@@ -130,4 +143,10 @@ def _create_index(name: str, rows: list[Row], columns: dict[str, Column]) -> Ind
         if not (row["is_covering"] and row["name"] in columns):
             break
         parts.append(KeyPart(columns[row["name"]], bool(row["is_descending"])))
-    return Index(name, tuple(parts), bool(rows[0]["is_unique"]), is_covering=len(parts) == len(rows))
+    return Index(
+        name,
+        tuple(parts),
+        bool(rows[0]["is_unique"]),
+        is_covering=len(parts) == len(rows),
+        has_expression=any(row["name"] is None for row in rows),
+    )

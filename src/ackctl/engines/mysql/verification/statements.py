@@ -210,7 +210,7 @@ def plan_scan(table: Table, definition: TableDefinition) -> Scan | None:
     if table.index and not (index and index.is_covering):
         return None
     if index is None:
-        return Scan(source, definition.columns)
+        return Scan(source, definition.stored_columns)
     parts = index.parts
     if index.name != "PRIMARY" and index.is_covering and (primary_key := definition.indexes.get("PRIMARY")):
         own_columns = {part.column for part in parts}
@@ -219,7 +219,7 @@ def plan_scan(table: Table, definition: TableDefinition) -> Scan | None:
     key_parts = tuple(itertools.takewhile(lambda part: part.column.data_type != "set", parts))
     return Scan(
         f"{source} FORCE INDEX ({quote_name(index.name)})",
-        tuple(part.column for part in parts) if table.index else definition.columns,
+        tuple(part.column for part in parts) if table.index else definition.stored_columns,
         key_parts,
         min_part_count=min(len(index.parts), len(key_parts)),
         is_key_public=not table.index and index.is_primary,

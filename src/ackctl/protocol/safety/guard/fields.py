@@ -70,7 +70,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "is_imported": REBUILD,
         "verification": STEP | COMMAND,  # Policy
         "verification_error": STEP,  # Policy
-        "full_verification_at": STEP,  # Policy
+        "verification_due_at": STEP,  # Policy
         "is_verification_waived": STEP | COMMAND,  # Rule 20
     },
     Durability: {
