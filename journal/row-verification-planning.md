@@ -27,6 +27,14 @@ A difference from the primary does not show which side is wrong. A majority of r
 copy is therefore given up only if a replica that is no clone of the primary equals it in the same tables, or by an operator. It is rebuilt at once in either
 case, since a cluster whose replicas have all diverged cannot fail over.
 
+The first test of descent looked only at the direct donor, and trusted a verified one. Two schedules then removed the only right copy: in one the witness was a
+clone of a removed clone of the primary, and in the other a loss of the store had erased its donor. Each copy now has its ancestors in the record and in the manifest.
+
+## When a periodic verification starts
+
+Counting `verify_interval` from the last verification starts every cluster of a fleet at once, when the key is set and after each `verify '*'`. A limit for each host
+would need a queue across clusters. A fixed offset from the cluster's name needs none. Its cost is that the first verification comes up to one interval later.
+
 ## Whether a diverged replica acks
 
 The first design let it ack until its replacement did. At K=1 a write can then reach only that replica, and rule 9 has no candidate that holds it. That would last

@@ -313,6 +313,16 @@ def test_only_the_copies_of_an_unfinished_growth_are_unverified_after_an_upgrade
     del document["record"]["instances"]["db-4"]["rows"]
     record = decode_value(msgspec.json.encode(document), StoredCluster).record
     assert [instance.rows.is_verified for instance in record.instances.values()] == [True] * 3 + [False]
+    assert record.instances["db-4"].rows.ancestors == (record.instances["db-4"].cloned_from,)
+
+
+@pytest.mark.parametrize(("engine", "is_waived"), [("sim", True), ("mysql", False)])
+def test_replacement_on_old_simulators_awaits_no_comparison_after_an_upgrade(engine, is_waived):
+    record = commands.request_replacement(ComparedCluster().record, "db-1")
+    document = msgspec.to_builtins(StoredCluster(record=record), enc_hook=str) | {"format_version": 4}
+    document["record"]["spec"]["engine"] = engine
+    record = decode_value(msgspec.json.encode(document), StoredCluster).record
+    assert record.is_verification_waived == is_waived
 
 
 def test_many_suspects_become_one_that_keeps_their_flags():

@@ -61,10 +61,16 @@ def migrate_record_v4(record: Document) -> None:
 
     The members count as verified, except those that an unfinished change or repair is adding.
     """
+    if record["spec"]["engine"] == "sim" and record["completed_generation"] < record["generation"]:
+        # The running simulators of those versions cannot hash rows, so the change would wait forever.
+        record["is_verification_waived"] = True
     for instance in record["instances"].values():
-        is_new = instance.get("added_generation", 0) > max(record["completed_generation"], 1)
+        generation, donor = instance.get("added_generation", 0), instance.get("cloned_from")
+        is_new = generation > max(record["completed_generation"], 1)
         if record["established_ack_count"] and (is_new or not instance.get("has_data")):
             instance["rows"] = {"is_cloned": True}
+        if donor and (generation > 1 or instance.get("is_repair") or "rows" in instance):
+            instance.setdefault("rows", {})["ancestors"] = [donor]
         if instance.get("detected_cause") in ("errant", "incomplete", "wiped", "log_purged", "reuse_failed"):
             instance["defect"] = {"kind": instance.pop("detected_cause")}
 
