@@ -185,6 +185,16 @@ def test_suspect_table_holds_a_switchover_and_a_removal_until_it_is_compared():
     assert "promote" in kinds and "begin_removal" in kinds and "suspect_table" not in kinds
 
 
+def test_suspect_replica_that_lags_holds_only_its_own_removal():
+    cluster = ComparedCluster(replicas=3)
+    cluster.reports = {"db-1": {"suspect_tables": (SUSPECT,)}, "db-4": {"lag_seconds": 100.0}}
+    cluster.run_for(2)
+    assert "promote" in get_kinds(cluster.run_command(commands.request_switchover, "db-2", cluster.now))
+    assert "begin_removal" in get_kinds(cluster.run_command(commands.request_replacement, "db-3"))
+    assert "begin_removal" not in get_kinds(cluster.run_command(commands.request_replacement, "db-4"))
+    assert cluster.outcome.reason.code == "awaiting_verification"
+
+
 @pytest.mark.parametrize(("doubts_reporter", "code"), [(False, "converged"), (True, "copies_differ")])
 def test_primary_is_right_about_its_suspect_unless_it_doubts_itself(doubts_reporter, code):
     cluster = ComparedCluster()
@@ -282,6 +292,14 @@ def test_clones_of_the_replaced_replica_are_no_donors():
 def test_requested_donor_is_used(donor):
     taken = ComparedCluster().run_command(commands.request_replacement, "db-2", donor=donor)
     assert list_donors(taken) == [donor]
+
+
+def test_repair_does_not_wait_for_a_requested_donor_that_cannot_donate():
+    cluster = ComparedCluster(replicas=3, replace_after=2)
+    cluster.reports["db-3"] = {"clone_precondition_error": "test"}
+    assert list_donors(cluster.run_command(commands.request_replacement, "db-2", donor="db-3")) == []
+    cluster.unreachable.add("db-4")
+    assert list_donors(cluster.run_for(20)) == ["db-1"]
 
 
 @pytest.mark.parametrize(("donor", "message"), [("db-9", "no instance is named"), ("db-1", "has donor=db-3")])

@@ -340,7 +340,8 @@ def _rank_donors(
 ) -> list[InstanceRecord]:
     """Return the free donors, starting with those that commits need least, then those that send least."""
     failures = list_recent_failures(recipient)
-    donors = list_donors(view, primary, failures, is_urgent=_is_needed_for_writes(view, recipient))
+    is_urgent = _is_needed_for_writes(view, recipient)
+    donors = list_donors(view, primary, failures, is_urgent=is_urgent, is_repair=recipient.is_repair)
     min_failure_count = min((failures.count(donor.name) for donor in donors), default=0)
     idle_recipients = [replica for replica in view.replicas if _is_idle(view, replica)]
     recipient_zones = {replica.placement.zone for replica in idle_recipients}

@@ -107,9 +107,17 @@ def _runs_removal_check(replica: InstanceRecord) -> bool:
     return replica.rows.comparison is not None and replica.rows.comparison.check.cause is CheckCause.REMOVAL
 
 
-def _list_doubtful_replicas(view: ClusterView) -> list[str]:
-    """Return the replicas under suspicion, and those that may have the right rows instead of the primary."""
-    suspects = [replica.name for replica in list_comparable_replicas(view) if replica.rows.suspicions]
+def _list_doubtful_replicas(view: ClusterView, subject: str | None) -> list[str]:
+    """Return the replicas under suspicion, and those that may have the right rows instead of the primary.
+
+    One that lags too much for a comparison matters only as `subject`, which is removed or promoted.
+    """
+    max_lag = max(MAX_COMPARED_LAG, view.record.spec.max_replica_lag)
+    suspects = [
+        replica.name
+        for replica in list_comparable_replicas(view)
+        if replica.rows.suspicions and (replica.name == subject or view.get_lag(replica) <= max_lag)
+    ]
     return suspects + [replica.name for replica in view.replicas if replica.has_disputed_rows]
 
 
@@ -124,14 +132,14 @@ def _explain_wait(view: ClusterView, operation: str, name: str, replicas: list[s
 def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | Blocked | None:
     """Return None if rule 20 permits the detachment of `replica`."""
     if replica.has_disputed_rows:
-        return _explain_wait(view, "removal", replica.name, _list_doubtful_replicas(view))
+        return _explain_wait(view, "removal", replica.name, _list_doubtful_replicas(view, replica.name))
     if (
         replica not in list_departing_replicas(view)
         or not replica.is_caught_up
         or view.is_past_grace_period(replica)
     ):
         return None
-    names = _list_doubtful_replicas(view)
+    names = _list_doubtful_replicas(view, replica.name)
     others = [other for other in view.get_attachable_replicas() if other is not replica]
     if not view.record.is_verification_waived:
         if _lacks_verified_replicas(view, [replica]):
@@ -142,7 +150,8 @@ def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | B
 
 def explain_switchover_wait(view: ClusterView, primary: InstanceRecord) -> Wait | Blocked | None:
     """Return None if rule 20 permits a planned switchover. One that an operator orders removes no copy."""
-    switchover, names = view.record.switchover, _list_doubtful_replicas(view)
+    switchover = view.record.switchover
+    names = _list_doubtful_replicas(view, switchover.target if switchover else None)
     if switchover is None or switchover.is_automatic:
         checks = get_departure_checks(view)
         names += [name for name, check in checks.items() if check.cause is CheckCause.SWITCHOVER]

@@ -44,11 +44,16 @@ def _awaits_suspect_donor(view: ClusterView, distrusted_names: set[str]) -> bool
 
 
 def list_donors(
-    view: ClusterView, primary: InstanceRecord, failed_donors: tuple[str, ...], *, is_urgent: bool
+    view: ClusterView,
+    primary: InstanceRecord,
+    failed_donors: tuple[str, ...],
+    *,
+    is_urgent: bool,
+    is_repair: bool,
 ) -> list[InstanceRecord]:
-    """`is_urgent` means that writes wait for the clone, which then does not wait for a requested donor."""
+    """`is_urgent` means that writes wait for the clone, which like a repair awaits no requested donor."""
     donors = [item for item in (*view.get_attachable_replicas(), primary) if may_donate(view, item, view.now)]
-    if (requested := get_requested_donor(view)) and (requested in donors or not is_urgent):
+    if (requested := get_requested_donor(view)) and (requested in donors or not (is_urgent or is_repair)):
         return [donor for donor in donors if donor is requested]
     distrusted_names = find_distrusted_names(view)
     trusted = [donor for donor in donors if donor.name not in distrusted_names]

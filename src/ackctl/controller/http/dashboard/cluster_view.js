@@ -112,7 +112,7 @@ function createInstanceCard(instance) {
   if (instance.is_draining) facts.push("refuses readers");
   if (instance.busy_with) facts.push(instance.busy_with);
   if (instance.replacement_cause) facts.push(`being replaced (${instance.replacement_cause})`);
-  if (instance.verified_at) facts.push(`verified ${new Date(instance.verified_at * 1000).toLocaleString()}`);
+  if (instance.verified_at && !instance.difference) facts.push(`verified ${new Date(instance.verified_at * 1000).toLocaleString()}`);
   const notes = [...instance.warnings, ...instance.differing_settings];
   if (instance.pending_options.length) notes.push(`pending until a restart: ${instance.pending_options.join(", ")}`);
   return createElement(
