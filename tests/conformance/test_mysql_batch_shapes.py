@@ -32,7 +32,7 @@ SCHEMA = """
     CREATE TABLE tagged (id INT PRIMARY KEY, tags JSON, KEY ((CAST(tags AS UNSIGNED ARRAY))));
     CREATE TABLE areas (id INT PRIMARY KEY, area GEOMETRY NOT NULL SRID 0, SPATIAL KEY (area));
     CREATE TABLE points (id INT PRIMARY KEY, value /*!90000 VECTOR(2), unused */ POINT);
-    CREATE TABLE localized (paid_at TIMESTAMP, month_name CHAR(20) AS (MONTHNAME(paid_at)) STORED);
+    CREATE TABLE localized (paid_at DATETIME, month_name CHAR(20) AS (DATE_FORMAT(paid_at, '%M')) STORED);
     CREATE TABLE halves (id INT PRIMARY KEY, half INT AS (id DIV 2) VIRTUAL, KEY (half));
     CREATE TABLE redundant_rows (id INT PRIMARY KEY) ROW_FORMAT = REDUNDANT
 """
