@@ -30,6 +30,9 @@ until the timeout, and was refused. Files outside a schema's directory now pass 
 **Divisions.** `cents / 100` is refused too, because a session can set `div_precision_increment = 0`. With increments of 0 and 30, `id / 3` differed on the replica, and
 `id * 0.01`, `CAST(id AS DECIMAL(65, 30)) / 3` and `id / 3e0` did not, on 8.4 and 9.6.
 
+**Names and weeks.** The log has `lc_time_names`, but `MONTHNAME` and `DAYNAME` seem to keep the value with which the applier opened the table: after one German session, the replica stored `Januar` for
+English ones too (in about half of the runs, so no test expects that). `EXTRACT(WEEK FROM d)` stored 53 and 0. Both are refused. `DATE_FORMAT`, `WEEK`, `YEARWEEK`, `FORMAT` and `AES_ENCRYPT` were equal, on 8.4 and 9.6.
+
 ## What creates no file
 
 A table in a shared tablespace, and any table of a server without the guard. The log scan stays for those, but only asks whether a statement declares

@@ -3,6 +3,7 @@
 import pytest
 
 from ackctl.engines.mysql.checks.dependent_tables import list_dependent_tables
+from ackctl.engines.mysql.checks.foreign_keys import MAX_NAMED_TABLE_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
 from tests.support.administrator import open_administrator_session
 from tests.support.migrations import DEPENDENT_ELEMENTS, INDEPENDENT_ELEMENTS, PAYMENT_COLUMNS
@@ -21,13 +22,17 @@ async def test_only_the_safe_forms_of_a_refusal_are_equal_on_all_copies(series_c
         "product DECIMAL(20, 15) AS (id * 0.01) STORED": True,
         "cast_quotient DECIMAL(40, 30) AS (CAST(id AS DECIMAL(65, 30)) / 3) STORED": True,
         "float_quotient DOUBLE AS (id / 3e0) STORED": True,
+        "formatted_month CHAR(20) AS (DATE_FORMAT(due_at, '%M')) STORED": True,
+        "session_week INT AS (EXTRACT(WEEK FROM due_at)) STORED": False,
+        "iso_week INT AS (WEEK(due_at, 3)) STORED": True,
     }
     await primary.execute_as_root(
         f"CREATE TABLE app.payments ({PAYMENT_COLUMNS}, {', '.join(columns)}) TABLESPACE innodb_system"
     )
-    for row_id, increment in [(1, 0), (2, 30)]:
+    for row_id, increment, locale in [(1, 0, "de_DE"), (2, 30, "en_US")]:
         await primary.execute_as_root(
             f"FLUSH LOCAL TABLES; SET time_zone = '+13:30', div_precision_increment = {increment}; USE app; "
+            f"SET lc_time_names = {locale}, default_week_format = 3; "
             f"BEGIN; INSERT INTO items VALUES ('{row_id}', ''); INSERT INTO payments (id, paid_at, due_at) "
             f"VALUES ({row_id}, '2027-01-01 01:00:00', '2027-01-01 01:00:00'); COMMIT"
         )
@@ -57,7 +62,8 @@ async def test_status_names_each_table_that_stores_a_value_of_the_session(series
     await primary.engine.connect()
     status = await primary.wait_for_status(lambda status: status.nondeterministic_tables)
     assert sorted(status.nondeterministic_tables) == expected_names
-    assert any(", ".join(expected_names) in warning.message for warning in status.warnings)
+    expected_text = f"{', '.join(expected_names[:MAX_NAMED_TABLE_COUNT])} and 1 more tables"
+    assert any(expected_text in warning.message for warning in status.warnings)
 
 
 @pytest.mark.mysql

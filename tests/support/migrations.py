@@ -214,6 +214,9 @@ DEPENDENT_ELEMENTS = [
     "value DOUBLE AS (rate + ROUND(id / 3.5, 8)) STORED",
     "value DECIMAL(20, 10) AS (CAST(id AS DECIMAL(30, 2)) / 3) STORED",
     "CHECK (id / 3 < 100)",
+    "value CHAR(20) AS (MONTHNAME(due_at)) STORED",
+    "value CHAR(20) AS (UPPER(DAYNAME(due_at))), KEY (value)",
+    "value INT AS (EXTRACT(WEEK FROM due_at)) STORED",
 ]
 INDEPENDENT_ELEMENTS = [
     "CHECK (due_at > paid_at) NOT ENFORCED, CHECK (id > 0)",
@@ -223,6 +226,8 @@ INDEPENDENT_ELEMENTS = [
     "value INT AS (IF(paid_at IS NOT NULL, 1, NULL)) STORED",
     "value INT AS (IF(ISNULL(paid_at), 1, NULL)) STORED",
     "CHECK (paid_at BETWEEN sent_at AND créé)",
+    "value CHAR(20) AS (DATE_FORMAT(due_at, '%M')) STORED",
+    "value INT AS (WEEK(due_at, 3) + EXTRACT(DAY FROM due_at)) STORED",
     "value INT DEFAULT (HOUR(paid_at))",
     "value TEXT AS (CONCAT('it''s 1/2 `paid_at`', id, '/')) STORED",
     "value DECIMAL(20, 2) AS (id * 0.01 + id DIV 3) STORED",

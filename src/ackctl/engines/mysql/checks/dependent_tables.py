@@ -25,9 +25,9 @@ def describe_dependent_tables(names: Sequence[str]) -> str:
     if len(names) > MAX_NAMED_TABLE_COUNT:
         tables += f" and {len(names) - MAX_NAMED_TABLE_COUNT} more tables"
     return (
-        f"generated values or CHECK constraints in {tables} depend on the time zone or on the precision of a "
-        "division, so copies can differ or stop applying if a session sets time_zone or "
-        "div_precision_increment; use ordinary columns, and drop those constraints"
+        f"generated values or CHECK constraints in {tables} depend on the time zone or on another setting, "
+        "so copies can differ or stop applying if a session sets time_zone, div_precision_increment, "
+        "lc_time_names or default_week_format; use ordinary columns, and drop those constraints"
     )
 
 

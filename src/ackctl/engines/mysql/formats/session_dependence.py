@@ -1,7 +1,8 @@
 """Finds the expressions of a table whose result depends on the session that writes a row.
 
 MySQL's applier evaluates them again. The log has time_zone only for some transactions, and never has
-div_precision_increment.
+div_precision_increment or default_week_format. MONTHNAME and DAYNAME can keep the lc_time_names of an
+earlier transaction.
 """
 
 import re
@@ -11,7 +12,10 @@ from ackctl.engines.mysql.formats.sql_tokens import Node, split_list, unquote_na
 from ackctl.engines.mysql.formats.table_definitions import TableDefinition
 
 TIME_ZONE, DIVISION_PRECISION = "time_zone", "div_precision_increment"
+_LOCALE, _WEEK_FORMAT = "lc_time_names", "default_week_format"
 SAFE_FORMS = {
+    _LOCALE: "write DATE_FORMAT(d, '%M') for MONTHNAME(d), and DATE_FORMAT(d, '%W') for DAYNAME(d)",
+    _WEEK_FORMAT: "write WEEK(d, mode)",
     TIME_ZONE: "compute it from a DATETIME column, or use an ordinary column with DEFAULT (expression)",
     DIVISION_PRECISION: "multiply instead, as in cents * 0.01, or write CAST(a AS DECIMAL(65, 30)) / b",
 }
@@ -28,6 +32,18 @@ _ZONE_FREE_SUFFIXES = (("is", "null"), ("is", "not"), ("at", "time"))
 def _normalize_name(name: str) -> str:
     """The dictionary encodes the non-ASCII characters of an expression twice."""
     return re.sub(r"[^\0-\x7f]+", "?", name)
+
+
+def _find_calendar_variable(nodes: Sequence[Node]) -> str | None:
+    for function, arguments in zip(("", *nodes), nodes, strict=False):
+        if isinstance(arguments, list):
+            if function in ("monthname", "dayname"):
+                return _LOCALE
+            if function == "extract" and arguments[:1] == ["week"]:
+                return _WEEK_FORMAT
+            if variable := _find_calendar_variable(arguments):
+                return variable
+    return None
 
 
 class _ExpressionReader:
@@ -62,7 +78,9 @@ class _ExpressionReader:
     def find_variable(self, nodes: Sequence[Node]) -> str | None:
         if self._uses_time_zone(nodes):
             return TIME_ZONE
-        return DIVISION_PRECISION if self._has_exact_division(nodes) else self.find_column_variable(nodes)
+        if self._has_exact_division(nodes):
+            return DIVISION_PRECISION
+        return _find_calendar_variable(nodes) or self.find_column_variable(nodes)
 
     def _is_timestamp_comparison(self, nodes: Sequence[Node]) -> bool:
         return (
