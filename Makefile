@@ -6,7 +6,7 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 unexport PYTHONDONTWRITEBYTECODE
 export OPENBLAS_NUM_THREADS := 1
 
-# A test uses about one core on average. A quarter of the cores stays free for peaks (journal/test-suite-duration.md).
+# A test uses about one core on average. A quarter of the cores stays free for peaks (journal/decisions/test-suite-duration.md).
 WORKER_COUNT ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) * 3 // 4))')
 
 # The servers of all workers would saturate one disk with fsyncs, so tests use memory if 16 GiB of it are free.

@@ -1,7 +1,7 @@
 """Gives one simulator cluster and the load generator cores of their own, as separate machines would.
 
 Otherwise their latency is mostly time in the run queue behind the rest of the fleet. Real-time priority
-keeps unrelated processes and kernel threads off those cores (journal/benchmark-method.md).
+keeps unrelated processes and kernel threads off those cores (journal/decisions/benchmark-method.md).
 """
 
 import contextlib

@@ -147,7 +147,9 @@ def test_shutdown_of_an_unguarded_server_is_never_overlooked(tmp_path):
         assert server.get_state() is ProcessState.SHUT_DOWN
 
 
-@mark_known_issue("a read that has no earlier result blocks the event loop (journal/hung-reads.md)")
+@mark_known_issue(
+    "a read that has no earlier result blocks the event loop (journal/bugs/storage/hung-reads.md)"
+)
 def test_error_log_of_an_unguarded_server_does_not_block(tmp_path):
     server = create_server(tmp_path, DATA_ERROR, is_guarded=False)
     with hang_reads(tmp_path) as blocking_paths:

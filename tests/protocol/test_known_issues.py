@@ -8,7 +8,7 @@ from tests.protocol.test_reconnections import request_release, request_rotation
 from tests.support.known_issues import mark_known_issue
 from tests.support.planned_cluster import PlannedCluster
 
-WITHOUT_SPARE = mark_known_issue("journal/reconnection-without-a-spare-acker.md")
+WITHOUT_SPARE = mark_known_issue("journal/bugs/lifecycle/reconnection-without-a-spare-acker.md")
 
 
 @pytest.mark.parametrize("run_command", [request_release, request_rotation])

@@ -19,7 +19,7 @@ def align_interval(interval: float, now: float) -> float:
     """Shorten `interval` so that it ends on a multiple of the longest period that it contains.
 
     All polls with one interval then run in a batch. One that runs alone has cold CPU caches, and costs a
-    wake-up and a report of its own (journal/idle-cpu.md).
+    wake-up and a report of its own (journal/decisions/idle-cpu.md).
     """
     for period in POLL_PERIODS:
         if period <= interval:

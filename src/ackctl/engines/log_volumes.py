@@ -2,7 +2,7 @@
 
 Data and logs from different moments are no copy: the engine would skip or repeat transactions without an
 error. Each directory therefore has a *stamp*, a random value that the agent replaces while the engine runs.
-journal/log-volumes.md has the alternatives.
+journal/decisions/log-volumes.md has the alternatives.
 """
 
 import contextlib

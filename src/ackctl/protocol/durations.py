@@ -15,7 +15,7 @@ DEFAULT_TIMINGS: dict[EngineName, CloneTiming] = {
 """For a cluster in which no instance reports a timing: a new or an adopted one."""
 
 RECOVERY_RATE = 26 * 1024**2
-"""Bytes per second at which MySQL replays its redo log. journal/dry-run.md has the measurements."""
+"""Bytes per second at which MySQL replays its redo log. journal/decisions/dry-run.md has the measurements."""
 MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 """The start of the process dominates a restart that replays less."""
 BOTTLENECK_SHARE = 0.9

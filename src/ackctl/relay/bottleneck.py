@@ -1,7 +1,7 @@
 """Finds the members that slow a chain, and decides whether to move or remove them. No I/O.
 
 A removed member copies again from offset 0, so a removal needs a measurement: in a trial the source reads
-further ahead, which shows how fast the others are without the suspects. See journal/relay-clone.md.
+further ahead, which shows how fast the others are without the suspects. See journal/decisions/relay-clone.md.
 """
 
 import math

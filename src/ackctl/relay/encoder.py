@@ -91,7 +91,7 @@ class StreamEncoder:
             max_rate = self._sink.get_max_rate()
             block_size = max(PAGE_SIZE, min(int(max_rate * BLOCK_DURATION), MAX_BLOCK_SIZE))
             window = DELTA_WINDOW if self._offers.is_delta_possible else COMPRESSION_WINDOW
-            # In a delta, reading ahead lowered the rate (journal/copy-rate.md).
+            # In a delta, reading ahead lowered the rate (journal/decisions/copy-rate.md).
             reads_ahead = not self._offers.is_delta_possible
             data_rate = MAX_DATA_RATE_FACTOR * max_rate
             if offset - self.data_offset >= window * block_size:

@@ -1,4 +1,4 @@
-"""Forks an agent's relays from a process that has done their imports (journal/cpu-pressure.md).
+"""Forks an agent's relays from a process that has done their imports (journal/decisions/cpu-pressure.md).
 
 Each request on standard input, a socket, carries descriptors: the relay's directory, its PID file, its log
 and its listeners. The PID file is locked until the relay has written it.

@@ -1,6 +1,6 @@
 """The control law of both pacing controllers. No I/O.
 
-journal/clone-throttle.md has what each rule gains.
+journal/decisions/clone-throttle.md has what each rule gains.
 A resource delays nothing below its capacity. The law probes upward until it sees congestion, backs off, and
 returns to that rate. If the congestion recurs, the rate is the capacity, and the law cruises just below it.
 Each probe that confirms the capacity lengthens the next cruise.

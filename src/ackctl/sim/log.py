@@ -136,7 +136,7 @@ class Log:
         """Extend the file with zeros ahead of the records.
 
         An fdatasync that changes no file size needs no commit of the file system's journal, which every
-        process on the disk shares (journal/simulator-commit-path.md).
+        process on the disk shares (journal/decisions/simulator-commit-path.md).
         """
         offset = self._get_segment_offset()
         if offset + len(records) > self._file_size:

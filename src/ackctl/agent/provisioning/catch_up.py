@@ -1,4 +1,4 @@
-"""Paces a replica's catch-up by the primary's commit latency (journal/catch-up.md)."""
+"""Paces a replica's catch-up by the primary's commit latency (journal/decisions/catch-up.md)."""
 
 import asyncio
 import contextlib

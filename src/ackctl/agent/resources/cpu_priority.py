@@ -1,4 +1,4 @@
-"""On a host short of CPU, a resize slows down before a write does (journal/cpu-pressure.md)."""
+"""On a host short of CPU, a resize slows down before a write does (journal/decisions/cpu-pressure.md)."""
 
 import asyncio
 import contextlib

@@ -23,7 +23,7 @@ def _is_congested(law: RateLaw, previous: LatencyFeedback, current: LatencyFeedb
 class TailRateLaw(RateLaw):
     """A probe is far past a disk's capacity when the congestion shows.
 
-    journal/resize-does-not-yield.md has the measurements.
+    journal/bugs/clones/resize-does-not-yield.md has the measurements.
     """
 
     back_off_factor = 0.6

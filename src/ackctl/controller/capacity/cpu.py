@@ -1,4 +1,4 @@
-"""Admission of planned clones on machines that are short of CPU (journal/cpu-pressure.md).
+"""Admission of planned clones on machines that are short of CPU (journal/decisions/cpu-pressure.md).
 
 It uses no claims, so controllers that admit clones at the same moment can exceed a machine's limit.
 """

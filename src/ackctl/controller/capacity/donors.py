@@ -22,7 +22,7 @@ def omit_backlogged_hosts(
 ) -> list[Placement]:
     """Recipients cannot choose their host, so they keep its budget if they alone outlast the fleet's clones.
 
-    Any stricter rule leaves budgets unused (journal/fleet-growth.md).
+    Any stricter rule leaves budgets unused (journal/decisions/fleet-growth.md).
     At least one of `donors` remains.
     """
     mean_use_count = BUDGET_USES_PER_CLONE * recipient_counts.total() / max(1, host_count)

@@ -3,7 +3,7 @@
 Several steps need a barrier's evidence within `max_replica_lag` of its request. In a first-come queue that
 is longer than this, every cluster misses the deadline and requests another barrier, for ever. So the cluster
 that has most recently stored a step goes first, and new work waits
-(journal/control-plane-scale.md).
+(journal/decisions/control-plane-scale.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Merges the commits of one iteration of the event loop into few store transactions.
 
 A transaction costs the controller, the store and every watcher far more than one more key in it does
-(journal/control-plane-scale.md). No commit waits for a timer or for another transaction.
+(journal/decisions/control-plane-scale.md). No commit waits for a timer or for another transaction.
 """
 
 import asyncio

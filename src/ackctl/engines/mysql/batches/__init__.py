@@ -1,1 +1,1 @@
-"""Applies the backlog of an unsynced copy in batches (journal/batched-catch-up.md)."""
+"""Applies the backlog of an unsynced copy in batches (journal/decisions/batched-catch-up.md)."""

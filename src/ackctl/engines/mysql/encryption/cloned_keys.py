@@ -1,7 +1,7 @@
 """Lets an encrypted clone survive a crash between its first recovery and its first checkpoint.
 
 The cloned redo log can hold tablespace keys under the donor's master key. Only the first recovery skips
-those records, so a second one needs that key. See journal/encryption.md.
+those records, so a second one needs that key. See journal/decisions/encryption.md.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """Saves context switches while the applier has a backlog. It changes neither durability nor commit order.
 
-journal/fast-catch-up.md has the measurements.
+journal/decisions/fast-catch-up.md has the measurements.
 """
 
 import contextlib

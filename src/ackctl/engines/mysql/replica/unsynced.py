@@ -1,4 +1,4 @@
-"""The settings of a replica that applies without fsyncs (journal/fast-catch-up.md)."""
+"""The settings of a replica that applies without fsyncs (journal/decisions/fast-catch-up.md)."""
 
 import asyncio
 import contextlib

@@ -40,7 +40,7 @@ from ackctl.protocol.instance.activity import ActivitySample
 PID_FILE_NAME = "mysqld.pid"
 MALLOC_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(4 * 1024**2), "MALLOC_TRIM_THRESHOLD_": str(8 * 1024**2)}
 """Each start of the applier allocates about 8 MB per worker. With its dynamic thresholds, glibc would keep
-that after each stop, in up to 8 arenas per core (journal/multi-zone.md)."""
+that after each stop, in up to 8 arenas per core (journal/decisions/multi-zone.md)."""
 
 _LINE_PREFIX = rb"(?m)^\S+ [0-9]+ "
 """The time and the thread ID. A message can quote a client's text, in which the server replaces newlines."""

@@ -1,6 +1,6 @@
 """Opens a read view whose GTID set is known exactly, without a lock that a client could wait for.
 
-journal/row-verification.md has the argument and the alternatives.
+journal/decisions/row-verification.md has the argument and the alternatives.
 """
 
 import asyncio

@@ -1,22 +1,0 @@
-# A crash just after a rotation loses a key of a shared keyring
-
-**Found by** an independent test of the operator's tools (a model).
-
-**How it showed.** Three adopted servers shared a keyring file and had not been restarted. Each rotated its keys, and the
-primary was killed at once. The failover worked, but that server could not start again. With 4 s before the kill it could.
-
-**Cause.** Each server rewrites the whole file from its memory. Another server's write erases the new key before the agent's
-next poll, and the crash precedes the agent's repair.
-
-| Attempt, on MySQL 8.4 | Result |
-|---|---|
-| Poll faster | Two servers rotated concurrently. A thread that slept 10 ms between reads missed 20 of 36 keys; with 1 ms, 15 of 32; with 0.05 ms, 9 of 32. |
-| Refuse rotations with `keyring_operations = OFF` | The rotation fails with error 3185, but so does a replica's applier when the primary rotates. |
-
-Refusing on the primary alone was not built: it leaves the replicas' log keys and the agent's own repair exposed.
-Refusing the adoption would leave such servers without the agent's copy, so that any restart could lose a key.
-`ackctl restart` ends the sharing.
-
-**Test.** `tests/conformance/test_mysql_shared_keyring.py` (`xfail`)
-
-**Later.** [`root.cnf` is now restricted](restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.
