@@ -304,3 +304,28 @@ async def test_root_cnf_names_a_new_account_only_after_its_restriction(mysql_clu
     await primary.engine.connect()
     await wait_until(lambda: list_account_warnings(primary), lambda warnings: codes and not warnings)
     assert codes == {1227}
+
+
+async def test_applier_that_has_failed_for_lack_of_the_new_account_does_not_delay_it(mysql_cluster):
+    """A global GRANT is logged with the grantor's name, and each agent creates that account itself."""
+    primary, replica = await mysql_cluster.start_members(1, ack_count=None)
+    await replica.attach_to(primary)
+    await replica.engine.disconnect()
+    await primary.execute_as_root("ALTER USER root@localhost IDENTIFIED BY 'own'")
+
+    async def read_login_user():
+        return read_login(primary.context.runtime_directory / "root.cnf")[0]
+
+    await wait_until(read_login_user, lambda user: user == "ackctl_dba")
+    assert await get_error_code(primary, "GRANT PROCESS ON *.* TO app") is None
+    query = """
+        SELECT COUNT(*) FROM performance_schema.replication_applier_status_by_worker
+        WHERE last_error_number = 3836 AND last_error_timestamp < NOW(6) - INTERVAL 1 SECOND
+    """
+    await wait_until(lambda: replica.execute_as_root(query))
+
+    await replica.engine.connect()
+    await wait_until(lambda: list_account_warnings(replica), lambda warnings: not warnings)
+    await wait_until(lambda: replica.execute_as_root("SELECT 1 FROM mysql.user WHERE user = 'ackctl_dba'"))
+    await replica.set_applier_stalled(is_stalled=False)
+    assert (await replica.wait_until_applied(primary)).replication_error is None

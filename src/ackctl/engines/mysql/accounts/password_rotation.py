@@ -55,9 +55,10 @@ _ADMIN_HASH_QUERY = (
 )
 _LONG_TRANSACTION_QUERY = f"""
     SELECT COUNT(*) FROM {WORKER_TABLE}
-        WHERE applying_transaction != ''
+        WHERE service_state = 'ON' AND applying_transaction != ''
         AND applying_transaction_start_apply_timestamp < NOW(6) - INTERVAL 1 SECOND
 """
+"""A worker that has failed still names its transaction."""
 
 
 def _get_label(secrets: tuple[str, ...]) -> str:
