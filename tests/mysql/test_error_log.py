@@ -13,7 +13,7 @@ SHUTDOWN = PREFIX + b"[System] [MY-013172] [Server] Received SHUTDOWN\n"
 
 
 def test_patterns_skip_a_flood_and_find_the_messages_in_it(tmp_path, monkeypatch):
-    server = process.ServerProcess(SimpleNamespace(runtime_directory=tmp_path), None)
+    server = process.ServerProcess(SimpleNamespace(runtime_directory=tmp_path, data_directory=tmp_path), None)
     scanned_sizes, scan_messages = [], server._scan_messages
 
     def record_scan(text):

@@ -28,4 +28,7 @@ def test_server_runs_until_its_last_thread_exits(tmp_path, monkeypatch, status, 
     )
     monkeypatch.setattr(psutil.Process, "status", lambda _: status)
     monkeypatch.setattr(psutil.Process, "num_threads", lambda _: thread_count)
-    assert ServerProcess(SimpleNamespace(runtime_directory=tmp_path), None).get_state() is expected
+    assert (
+        ServerProcess(SimpleNamespace(runtime_directory=tmp_path, data_directory=tmp_path), None).get_state()
+        is expected
+    )
