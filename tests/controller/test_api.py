@@ -199,3 +199,12 @@ async def test_read_only_token_reads_but_cannot_change(controllers):
         await reader.call(api.RESIZE, clusters=("pay",), replicas=3)
     assert caught.value.code == "forbidden"
     assert await reader.get_replica_counts() == {"ads": 2, "pay": 2}
+
+
+@pytest.mark.parametrize(("dry_run", "expected_code"), [(False, "forbidden"), (True, "not_found")])
+async def test_read_only_token_only_checks_a_log_reader(controllers, dry_run, expected_code):
+    security = SecuritySettings(token_file=controllers[0].security.read_only_token_file)
+    reader, gtid_set = Controller(controllers[0].address, security), "3e11fa47-71ca-11e1-9e33-c80aa9429562:1"
+    with pytest.raises(ApiError) as caught:
+        await reader.call(api.RESUME_READER, cluster="unknown", gtid_set=gtid_set, dry_run=dry_run)
+    assert caught.value.code == expected_code

@@ -32,7 +32,15 @@ STORE_TIMEOUT = 5.0
 
 
 def _is_dry_run(request: api.Change) -> bool:
-    return isinstance(request, api.ApplyRequest | api.ClusterChange | api.DrainRequest) and request.dry_run
+    dry_run_types = (api.ApplyRequest, api.ClusterChange, api.DrainRequest, api.ResumeReaderRequest)
+    return isinstance(request, dry_run_types) and request.dry_run
+
+
+def require_dry_run(route: api.Route[Any, Any], request: api.Change) -> None:
+    """Call for each `request` of a read-only caller."""
+    if not _is_dry_run(request):
+        message = f"POST {route.path} requires role=operator, except for a dry run"
+        raise RequestError("forbidden", f"{message}; the caller has role=read-only")
 
 
 class ChangeService:
@@ -49,9 +57,6 @@ class ChangeService:
     async def execute_change(
         self, route: api.Route[Any, Any], request: api.Change, actor: str, *, is_read_only: bool = False
     ) -> api.ChangeResponse:
-        if is_read_only and not _is_dry_run(request):
-            message = f"POST {route.path} requires role=operator, except for a dry run"
-            raise RequestError("forbidden", f"{message}; the caller has role=read-only")
         async with self._read_only_lock if is_read_only else contextlib.nullcontext():
             await self._cache.catch_up(STORE_TIMEOUT)
             submission = RolloutSubmission(self._cache, request, actor)

@@ -9,7 +9,7 @@ from aiohttp import web
 from ackctl.api import types as api
 from ackctl.config.validation import ValidationError
 from ackctl.controller.http import dashboard, metrics
-from ackctl.controller.http.command_service import ChangeService
+from ackctl.controller.http.command_service import ChangeService, require_dry_run
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.queries import LOCAL_HISTORY, OWNED_OBSERVATIONS, OWNED_STATUS, QueryService
 from ackctl.controller.monitoring.certificates import CertificateMonitor
@@ -58,6 +58,8 @@ def create_api(
                 return _create_response(await query_handlers[route](request))
             caller = get_caller(http_request)
             actor, is_read_only = caller.identity, caller.role is Role.READ_ONLY
+            if is_read_only:
+                require_dry_run(route, request)
             if isinstance(request, api.ResumeReaderRequest):
                 return _create_response(await changes.resume_reader(request, actor))
             if isinstance(request, api.AdoptServersRequest):
