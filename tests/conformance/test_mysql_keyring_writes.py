@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import errno
 import os
 from pathlib import Path
@@ -11,6 +12,9 @@ import pytest
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.formats import keyring_file
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.keyring import KeyringHook
+from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError
 from tests.conformance.test_mysql_encryption import CARD_NUMBER, ROTATION, start_encrypted_primary
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.syscall_guard import inject_fault, inject_guard_fault, read_thread_id
@@ -96,3 +100,20 @@ async def test_rotation_fails_if_the_backups_directory_entry_cannot_be_synced(pr
     with inject_guard_fault(primary, "fsync:error=EIO"), pytest.raises(EngineError, match="3185"):
         await primary.execute_as_root(ROTATION)
     await assert_row_survives_restart(primary)
+
+
+def test_cancelled_call_does_not_truncate_the_keys_of_its_repetition(tmp_path):
+    """A signal such as SIGSTOP cancels a call, whose thread in the guard can resume after the next one."""
+    path = tmp_path / "keyring"
+    name = ctypes.create_string_buffer(bytes(path))
+    arguments = [0, ctypes.addressof(name), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600]
+    cancelled_call, repeated_call = (mock.Mock(thread_id=os.getpid(), arguments=arguments) for _ in range(2))
+    hook = KeyringHook(mock.Mock(**{"settings.keyring_path": str(path)}))
+    cancelled_creation = FileCreation(cancelled_call)
+    cancelled_call.check_pending.side_effect = CallCancelledError
+    cancelled_call.return_descriptor.side_effect = CallCancelledError
+    repeated_call.return_descriptor.side_effect = lambda descriptor: os.write(descriptor, b"keys")
+    hook.handle_creation(FileCreation(repeated_call))
+    with pytest.raises(CallCancelledError):
+        hook.handle_creation(cancelled_creation)
+    assert path.read_bytes() == b"keys"

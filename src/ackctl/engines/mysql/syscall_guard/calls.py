@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import threading
 from collections.abc import Iterator
 from typing import Protocol
 
@@ -32,6 +33,7 @@ class FileCreation:
         directory_argument, name_address, flags, self.mode = call.arguments[:4]
         self.thread_id, self.flags = call.thread_id, ctypes.c_int(flags).value
         self.resume, self.fail, self.return_descriptor = call.resume, call.fail, call.return_descriptor
+        self._check_pending = call.check_pending
         name = os.fsdecode(read_memory(call.thread_id, name_address, _MAX_PATH_SIZE).partition(b"\0")[0])
         if not os.path.isabs(name):
             directory = ctypes.c_int(directory_argument).value
@@ -58,8 +60,13 @@ class FileCreation:
                 return False
         return self.has_directory_of(base_path)
 
-    def open_file(self, added_flags: int = 0) -> contextlib.AbstractContextManager[int]:
-        return open_descriptor(self.path, self.flags | added_flags, self.mode)
+    @contextlib.contextmanager
+    def open_file(self, lock: threading.Lock, added_flags: int = 0) -> Iterator[int]:
+        """`lock` keeps a cancelled call from truncating the file after the server has repeated that call."""
+        with lock:
+            self._check_pending()
+            with open_descriptor(self.path, self.flags | added_flags, self.mode) as descriptor:
+                yield descriptor
 
     @contextlib.contextmanager
     def forward_errors(self) -> Iterator[None]:

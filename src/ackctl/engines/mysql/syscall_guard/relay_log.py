@@ -6,6 +6,7 @@ every write without a suspended call, and neither the server's death nor a snaps
 
 import contextlib
 import os
+import threading
 
 from ackctl.engines.mysql.syscall_guard.calls import FileCreation, open_descriptor
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
@@ -20,6 +21,7 @@ def measure_stored_size(path: str) -> int:
 class RelayLogHook:
     def __init__(self, server: GuardedServer) -> None:
         self._server = server
+        self._lock = threading.Lock()
         self._current_file: tuple[str, int] | None = None
         """The path and the descriptor."""
         self._damaged_end: tuple[str, int] | None = None
@@ -31,7 +33,7 @@ class RelayLogHook:
         with contextlib.suppress(OSError):
             if (end := self.read_end()) and measure_stored_size(end[0]) < end[1]:
                 self._damaged_end = end
-        with call.forward_errors(), call.open_file() as descriptor:
+        with call.forward_errors(), call.open_file(self._lock) as descriptor:
             previous_file, self._current_file = self._current_file, (call.path, os.dup(descriptor))
             if previous_file:
                 os.close(previous_file[1])

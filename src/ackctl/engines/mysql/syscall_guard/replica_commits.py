@@ -6,6 +6,7 @@ for each commit group, so it applies only to the files that are created while th
 """
 
 import os
+import threading
 
 from ackctl.engines.mysql.formats.gtid_owners import parse_all_owners
 from ackctl.engines.mysql.syscall_guard.calls import FileCreation
@@ -30,6 +31,7 @@ _CLIENTS_QUERY = """
 class ReplicaCommitHook:
     def __init__(self, server: GuardedServer, log_descriptor: int) -> None:
         self._server = server
+        self._lock = threading.Lock()
         self._log_descriptor = log_descriptor
         self._request_path = os.path.join(server.settings.runtime_directory, COMMIT_CHECK_FILE_NAME)
 
@@ -38,7 +40,7 @@ class ReplicaCommitHook:
             return
         # The server has closed the previous file, but a repeated call finds this one.
         link = f"/proc/{call.thread_id}/fd/{self._log_descriptor}"
-        with call.forward_errors(), call.open_file() as descriptor:
+        with call.forward_errors(), call.open_file(self._lock) as descriptor:
             if os.path.lexists(link) and not os.path.samefile(link, call.path):
                 self._report_failure(f"the server uses descriptor {self._log_descriptor} for another file")
             else:
