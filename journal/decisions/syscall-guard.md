@@ -27,6 +27,9 @@ A signal cancels a suspended call, and the kernel can drop even an answer that i
 therefore append it twice. Every hook is idempotent instead, and lets the server make its own call. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` needs Linux 5.19, and
 would also keep the suspended signal thread from stopping. A test sends SIGSTOP and SIGCONT every millisecond during spills and rotations, and compares the replica's rows.
 
+Idempotence was not enough for the keyring, which is opened with `O_TRUNC`. The thread of a cancelled call could open it after the repetition had written the keys. Under a SIGSTOP every millisecond on busy cores,
+2 of 3,838 key rotations left an empty keyring. A hook now opens a file under its lock, and only while the call is pending: 0 of 11,448. A cancelled rotation likewise stops waiting, or it would disconnect the commits of the next file.
+
 ## Concurrency and size
 
 Several threads block in the receiving `ioctl`, and one that takes a call starts another if none is idle. No call crosses a queue. The guard's own queries

@@ -1,6 +1,8 @@
 """MySQL rotates its log without waiting for an XA COMMIT, which a replica that connects then would skip."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
 import pytest
 
@@ -9,6 +11,8 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.xa import list_running_statements
 from ackctl.engines.mysql.formats.gtid_owners import parse_owners
 from ackctl.engines.mysql.server import guard_command
+from ackctl.engines.mysql.syscall_guard.log_rotation import LogRotationHook
+from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.syscall_guard import read_final_notices, start_blocked_rotation, watch_guard
@@ -238,6 +242,18 @@ async def test_restart_completes_only_an_omitted_statement(series_cluster, short
         async with member.open_root_session() as session:
             assert [row["data"] for row in await session.execute("XA RECOVER CONVERT XID")] == ["0xAB"]
         assert [await member.read_row(key) for key in endings] == ["", None]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_only_a_pending_rotation_disconnects_a_commit(is_cancelled):
+    """After a cancelled call's repetition, a busy primary has some commit in progress at every poll."""
+    server, call = mock.Mock(**{"settings.rotation_timeout": 0}), mock.Mock()
+    server_uuid, session_id = GTID_CHOICES[-1].removesuffix(":1"), 7
+    server.execute.side_effect = [[(server_uuid, f"{server_uuid}:1#{session_id}")], [(session_id, 1, 1)]]
+    call.check_pending.side_effect = CallCancelledError if is_cancelled else None
+    with contextlib.suppress(CallCancelledError):
+        LogRotationHook(server).handle_creation(call)
+    assert server.kill_session.call_args_list == ([] if is_cancelled else [mock.call(session_id)])
 
 
 def test_session_id_ends_where_the_next_uuid_begins():

@@ -33,7 +33,7 @@ class FileCreation:
         directory_argument, name_address, flags, self.mode = call.arguments[:4]
         self.thread_id, self.flags = call.thread_id, ctypes.c_int(flags).value
         self.resume, self.fail, self.return_descriptor = call.resume, call.fail, call.return_descriptor
-        self._check_pending = call.check_pending
+        self.check_pending = call.check_pending
         name = os.fsdecode(read_memory(call.thread_id, name_address, _MAX_PATH_SIZE).partition(b"\0")[0])
         if not os.path.isabs(name):
             directory = ctypes.c_int(directory_argument).value
@@ -64,7 +64,7 @@ class FileCreation:
     def open_file(self, lock: threading.Lock, added_flags: int = 0) -> Iterator[int]:
         """`lock` keeps a cancelled call from truncating the file after the server has repeated that call."""
         with lock:
-            self._check_pending()
+            self.check_pending()
             with open_descriptor(self.path, self.flags | added_flags, self.mode) as descriptor:
                 yield descriptor
 

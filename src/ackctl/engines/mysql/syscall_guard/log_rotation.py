@@ -33,7 +33,7 @@ class LogRotationHook:
         if not call.is_new_log_file(server.settings.log_base):
             return
         try:
-            self._end_sessions(self._wait_for_commits(call.thread_id))
+            self._end_sessions(self._wait_for_commits(call))
         except QueryError as error:
             # The rotating statement can hold a lock that the query needs, as for SET GLOBAL binlog_checksum.
             server.report_event("rotation_unchecked", f"the log rotated before its check: {error}")
@@ -43,10 +43,12 @@ class LogRotationHook:
         finally:
             server.is_rotation_delayed = False
 
-    def _wait_for_commits(self, rotating_thread_id: int) -> list[int]:
+    def _wait_for_commits(self, call: FileCreation) -> list[int]:
         """Return the sessions whose commits still run after `rotation_timeout`."""
         started_at = time.monotonic()
-        while session_ids := self._list_logged_commits(rotating_thread_id):
+        while session_ids := self._list_logged_commits(call.thread_id):
+            # After the repetition of a cancelled call has continued, these commits are in the new file.
+            call.check_pending()
             if (duration := time.monotonic() - started_at) >= self._server.settings.rotation_timeout:
                 break
             self._server.is_rotation_delayed = True
