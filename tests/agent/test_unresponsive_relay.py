@@ -9,6 +9,7 @@ import pytest
 
 from ackctl.agent.provisioning import provisioner as provisioning
 from ackctl.agent.provisioning import recipient
+from ackctl.engines.interface import CloneStatus
 from ackctl.protocol.configuration import CloneOrder
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState
 from ackctl.relay import source
@@ -101,3 +102,28 @@ async def test_source_relay_waits_as_long_as_the_planner(
     evaluation = asyncio.create_task(relay._evaluate_members())
     await asyncio.sleep(0)
     assert evaluation.cancel() == is_running
+
+
+@pytest.mark.parametrize(
+    ("link_sizes", "expected"), [((1, 2, 3), ActivityState.PROGRESSING), ((1, 1, 1), ActivityState.STALLED)]
+)
+async def test_clone_progresses_while_its_relay_delivers_bytes(monkeypatch, link_sizes, expected):
+    """MySQL counts in megabytes, which take a paced clone longer than `stall_timeout` under a low cap."""
+    clock, instance = mock.Mock(**{"monotonic.return_value": 0.0}), mock.MagicMock()
+    instance.wait_for_wakeup = mock.AsyncMock()
+    answers = [RelayStatus(link_bytes=size) for size in link_sizes]
+    relay = mock.Mock(exchange_update=mock.AsyncMock(side_effect=answers))
+    monkeypatch.setattr(recipient, "RelayProcess", lambda *_: relay)
+    monkeypatch.setattr(provisioning, "time", clock)
+    monkeypatch.setattr(provisioning, "_is_copy_complete", lambda _: False)
+    order = CloneOrder(1, mock.Mock(), mock.Mock(), 1000, STALL_TIMEOUT, None)
+    attempt = provisioning.CloneAttempt(instance, order)
+
+    async def poll_clone():
+        clock.monotonic.return_value += STALL_TIMEOUT * 0.6
+        return CloneStatus(copied_bytes=MIB, total_bytes=64 * MIB)
+
+    attempt._poll_clone = poll_clone
+    attempt._refresh_order = mock.Mock(side_effect=[True] * len(answers) + [False])
+    await attempt._supervise_clone()
+    assert instance.publish_observation.call_args.kwargs["activities"][ActivityKind.CLONE].state is expected

@@ -41,7 +41,7 @@ UNSENT_DURATION = 0.005
 EVALUATION_INTERVAL = 0.25
 MIN_PACED_RATE = 512_000
 MIN_LOW_CAP_SHARE = 1 / 64
-"""Pacing keeps the lower of these two. MySQL counts progress in megabytes, so less looks like a stall."""
+"""Pacing keeps the lower of these two."""
 MIN_ORPHAN_TIMEOUT = 10.0
 """A member's relay starts after the source, and can need seconds for its first report."""
 

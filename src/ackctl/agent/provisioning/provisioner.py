@@ -211,7 +211,7 @@ class CloneAttempt:
                     await self._chain.update_relay(self._throttle.get_share())
                 if not status.is_complete:
                     self._raise_for_failure(self._chain.get_error(), status.error)
-                self._publish_progress(status.activity or ActivitySample(position=(status.copied_bytes,)))
+                self._publish_progress(self._create_sample(status))
                 if status.is_complete:
                     await self._complete_clone()
                     return
@@ -229,6 +229,11 @@ class CloneAttempt:
         if engine_error or (relay_error and not self._instance.engine.has_complete_clone()):
             cause = relay_error or engine_error
             raise EngineError(f"the clone from {self._order.donor.instance} failed: {cause}")
+
+    def _create_sample(self, status: CloneStatus) -> ActivitySample:
+        """MySQL counts in megabytes, each of which can take a paced clone longer than `stall_timeout`."""
+        sample = status.activity or ActivitySample(position=(status.copied_bytes,))
+        return replace(sample, position=(*sample.position, self._chain.status.link_bytes))
 
     def _create_unanswered_sample(self, error: Exception) -> ActivitySample:
         return self._instance.engine.read_start_sample() or ActivitySample(
