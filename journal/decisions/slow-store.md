@@ -30,3 +30,10 @@ Three more waits were of the same kind:
 | 30 simulator clusters in the lab | Every answer after 3 s | 14.2 to 14.4 s in 6 clusters |
 
 Each is one run. The 14 s are 2 s of detection and four commits in sequence. The first of them precedes the start of the failover, so there may be 3 s to gain.
+
+## A hung disk
+
+With the fsyncs of etcd's leader suspended by `strace` and a host lost at the same time, writes stopped for 5.9 and 18.7 s in two runs, and for
+3.2 s in one run of 0.5.0. With a follower's disk it was 3.9 s. The cores were saturated, and each controller orders the members at random.
+After the election, reads timed out on healthy members too. Each timeout costs 5 s and selects the next member, which can be the hung one.
+Sending a repeatable request to a second member would shorten that, but adds load to a slow store. Not tried.

@@ -43,7 +43,7 @@ class Primary:
         self.set_log(10, 10)
         self.replicas = dict.fromkeys(REPLICAS, ReplicaProgress(granted_at=0.0, held_set=create_set(10)))
         self.grantors = REPLICAS
-        self.responsive_acker_count, self.is_marker_pending = 0, False
+        self.responsive_acker_count, self.is_marker_pending, self.is_controller_silent = 0, False, False
         self.state, self.now = GateState(), 0.0
         assert self.decide() == []
 
@@ -69,6 +69,7 @@ class Primary:
             has_barrier=True,
             is_marker_pending=self.is_marker_pending,
             responsive_acker_count=self.responsive_acker_count,
+            is_controller_silent=self.is_controller_silent,
         )
         self.state, actions = gate_policy.decide_gate(self.state, self.role, status, self.now)
         self.engine = replace(self.engine, is_gate_open=isinstance(self.state.phase, gate_policy.Open))
@@ -288,3 +289,14 @@ def test_donor_disconnects_the_replicas_that_receive_nothing(is_donor, receiving
         ]
     release = [DisconnectReplicas(frozenset(silent_names)), ReleaseCommits(CommitReleaseCause.CLONE_BLOCKED)]
     assert actions == (release if silent_names else [])
+
+
+def test_donor_without_a_controller_keeps_its_waiting_commits():
+    primary = Primary()
+    primary.role, primary.grantors = replace(primary.role, is_donor=True), ""
+    primary.is_controller_silent = True
+    for position in range(30):
+        primary.set_log(21 + position, 20)
+        assert all(isinstance(action, CloseGate | WriteMarker) for action in primary.decide(1.0))
+    primary.is_controller_silent = False
+    assert ReleaseCommits(CommitReleaseCause.CLONE_BLOCKED) in primary.decide(1.0)

@@ -25,7 +25,7 @@ checkpointer. The backlog tuning set that value on every replica with 1,000 unap
 | Turn the threads off only on an unsynced copy | Not tried. A hang there still costs a clone. |
 | **Keep the threads on (chosen)** | The checkpointer then never writes redo. [The earlier samples](../../decisions/fast-catch-up.md) put the cost at 4% of the apply rate alone, and 7,500 instead of 8,300 transactions/s beside `SCHED_BATCH`, both within their noise. I did not measure it again. |
 
-9.6.0 starts with the threads off on this machine, so the option file now sets them. An agent also turns them on in a running server.
+9.6.0 starts with the threads off on this machine, so the option file now sets them. An agent also turns them on in a running server, and `apply` refuses `OFF`.
 
 ## What failed
 

@@ -120,6 +120,9 @@ class WriteGate:
         if status.is_gate_open and is_marker_delayed_by_workload(self._state, gate_status, read_at):
             acker_count = await self._count_responsive_ackers(status)
             gate_status = replace(gate_status, responsive_acker_count=acker_count)
+        elif role.is_donor and not status.is_gate_open:
+            is_silent = not instance.host.probe_controllers(instance.cluster)
+            gate_status = replace(gate_status, is_controller_silent=is_silent)
         self.stop_watchdog()
         self._state, actions = decide_gate(self._state, role, gate_status, read_at)
         self.late_replicas = get_late_replicas(self._state, role, gate_status)

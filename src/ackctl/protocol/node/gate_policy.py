@@ -39,6 +39,8 @@ class GateStatus(Struct, frozen=True, kw_only=True):
     """A marker that began after the last confirmation has not returned."""
     marker_session_count: int = 0
     heartbeat_interval: float = math.inf
+    is_controller_silent: bool = False
+    """No controller of the cluster answers. Needed only behind the closed gate of a donor."""
 
 
 class ClosureCause(StrEnum):
@@ -170,7 +172,7 @@ def decide_gate(
         return state, actions
     if isinstance(phase, Closed) and (release_cause := _find_release_cause(state, role, status, now)):
         # The engine counts a lost host until TCP gives up, and a marker for it would block the clone again.
-        if role.is_donor and (silent_replicas := _find_silent_replicas(state, now)):
+        if role.is_donor and (silent_replicas := _find_silent_replicas(state, status, now)):
             actions.append(DisconnectReplicas(silent_replicas))
         return replace(state, ack_wait=None, unlogged_marker_since=None), [
             *actions,
@@ -300,8 +302,9 @@ def _track_receptions(
     return receptions
 
 
-def _find_silent_replicas(state: GateState, now: float) -> frozenset[str]:
-    if (wait := state.ack_wait) is None:
+def _find_silent_replicas(state: GateState, status: GateStatus, now: float) -> frozenset[str]:
+    """Without a controller the primary itself may be cut off, and a release would cost it its tail cut."""
+    if (wait := state.ack_wait) is None or status.is_controller_silent:
         return frozenset()
     timeout = extend_stall_timeout(TIMEOUTS.silent_replica, wait.unsynced_size)
     return frozenset(name for name, item in wait.receptions.items() if now - item.advanced_at >= timeout)
@@ -356,7 +359,7 @@ def _find_release_cause(
 ) -> CommitReleaseCause | None:
     if state.ack_wait is None:
         return None
-    if role.is_donor and (state.shortage_since is not None or _find_silent_replicas(state, now)):
+    if role.is_donor and (state.shortage_since is not None or _find_silent_replicas(state, status, now)):
         return CommitReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= TIMEOUTS.blocked_log:
         return CommitReleaseCause.LOGINS_BLOCKED
