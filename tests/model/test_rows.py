@@ -145,6 +145,24 @@ def test_divergence_outlives_the_loss_of_the_store():
     assert not world.nodes["db-2"].role.serving
 
 
+def test_removed_copy_is_not_disputed_after_a_loss_of_the_store():
+    world = create_diverged_world("db-3", 2, 1, 1)
+    run_until(world, lambda: world.record.instances["db-3"].is_removed)
+    run_until(world, lambda: world.nodes["db-3"].incarnation is None)
+    restore.restore_store(world, None)
+    Execution(world).run_actions([(restore.apply_fleet_file, ()), (restore.recover_cluster, ())])
+    assert not world.record.instances["db-3"].has_disputed_rows
+
+
+@pytest.mark.parametrize("has_capacity", [False, True])
+def test_diverged_replica_acks_until_the_primary_has_a_lower_ack_count(has_capacity):
+    world = create_diverged_world("db-4", 3, 3, 1, has_capacity=has_capacity)
+    commands.resize_cluster(world, 3, 2, 1)
+    run_until(world, lambda: world.record.ack_count == 2)
+    assert world.record.instances["db-4"].configuration.role.acking
+    run_until(world, lambda: not world.nodes["db-4"].role.acking)
+
+
 def test_skip_lets_a_replacement_finish_without_a_comparison_and_ends_with_it():
     world = liveness.create_ready_world(1, 1, 1)
     commands.replace_instance(world, "db-1")

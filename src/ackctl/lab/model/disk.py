@@ -12,6 +12,7 @@ from ackctl.lab.model.state import (
     convert_to_transactions,
 )
 from ackctl.protocol.disk import DiskPressure, FileSystem, HostDisk, InstanceDisk
+from ackctl.protocol.eligibility import has_promotable_rows
 from ackctl.protocol.log import purge, retention
 from ackctl.protocol.log.purge import LogFacts, LogHold, PurgeDecision
 from ackctl.protocol.observation import Observation
@@ -149,7 +150,8 @@ def _check_election(record: ClusterRecord, name: str, observations: dict[str, Ob
     for other in reports.values():
         if other.is_log_failed or other.is_applier_failed or not other.purged_set <= elected.purged_set:
             continue
-        if not other.applied_set == other.held_set == elected.held_set:
+        is_promotable = has_promotable_rows(record.instances[other.instance])
+        if not (is_promotable and other.applied_set == other.held_set == elected.held_set):
             continue
         for replica in reports.values():
             is_served = other.purged_set <= replica.held_set <= other.held_set

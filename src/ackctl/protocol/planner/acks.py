@@ -97,7 +97,9 @@ def plan_ackers(view: ClusterView) -> Decisions:
             and has_eligible_quorum
             and (replica.defect or not record.is_paused)
         ):
-            if _has_quorum_without(view, replica):
+            # A diverged replica becomes a spare by a lower `ack_count`, which the primary must have first.
+            is_confirmed = replica.rows.difference is None or view.get_evidence(view.primary) is not None
+            if is_confirmed and _has_quorum_without(view, replica):
                 cause = f"it is {replica.defect_kind}" if replica.defect else "it is in the primary's zone"
                 yield StopAcking(replica.name, cause)
             elif view.primary:

@@ -214,7 +214,9 @@ def _explain_disputes(view: ClusterView, comparable: list[InstanceRecord]) -> De
 def release_diverged_hosts(view: ClusterView, decisions: Decisions) -> Decisions:
     """Filter the `decisions` about additions. Without a free host, a diverged replica gives up its slot."""
     for decision in decisions:
-        if isinstance(decision, Blocked) and isinstance(decision.reason, NoCapacity):
+        is_full = isinstance(decision, Blocked) and isinstance(decision.reason, NoCapacity)
+        # Without evidence, the primary can still have a higher `ack_count`.
+        if is_full and view.get_evidence(view.primary):
             for replica in view.get_attachable_replicas():
                 is_spare = view.count_available_ackers() - view.is_acker(replica) >= view.record.ack_count
                 if replica.rows.difference and is_spare and not _is_dispute_examined(view, replica):

@@ -36,7 +36,10 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
         rows = rows.add_check(check)
     if not summary.is_diverged:
         return replace(instance, rows=rows)
-    difference = RowDifference(tables=ALL_TABLES, detail="its rows differed before the recovery")
+    # A copy is stopped only once its rows are known to be wrong, or given up.
+    difference = RowDifference(
+        tables=ALL_TABLES, detail="its rows differed before the recovery", is_outvoted=instance.is_removed
+    )
     defect = instance.defect or Defect(DefectKind.DIVERGED, may_still_ack=True)
     return replace(instance, rows=replace(rows, difference=difference), defect=defect)
 
