@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import ClusterRecord
 
-ASSUMED_COMPARISON_RATE = 400 * 1000**2
+ASSUMED_COMPARISON_RATE = 200 * 1000**2
 """Bytes per second, while no comparison of the cluster reports its rate."""
 
 
