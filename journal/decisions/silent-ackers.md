@@ -18,6 +18,7 @@ A replica is silent if it lacks the waiting commit and its received position has
 One that works through a backlog is therefore kept. 8 s is below the 10 s after which a repair begins, so it adds no delay.
 Only a donor does this. Any other primary gains nothing, and a release would cost it the tail cut after a failover.
 So would it a donor that is itself cut off: in a partition of 20 s the first version released 31 commits that the successor lacked, and the
-former primary was cloned again. A donor therefore needs a controller's answer to a ping too, and the same run then ended in a tail cut.
+former primary was cloned again. Requiring a controller's answer to a ping at the release sufficed on the simulator. On MySQL the release then came
+in the moment between the partition's end and the order to fence. The 8 s therefore count only while a controller answers.
 
 On the simulator, in network namespaces, writes resumed after 18.9 s, of which 11 s precede the clone.

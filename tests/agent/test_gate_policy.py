@@ -294,9 +294,9 @@ def test_donor_disconnects_the_replicas_that_receive_nothing(is_donor, receiving
 def test_donor_without_a_controller_keeps_its_waiting_commits():
     primary = Primary()
     primary.role, primary.grantors = replace(primary.role, is_donor=True), ""
-    primary.is_controller_silent = True
-    for position in range(30):
+    for position in range(30 + int(TIMEOUTS.silent_replica) - 1):
+        # A controller that returns needs time to deliver its order to fence.
+        primary.is_controller_silent = position < 30
         primary.set_log(21 + position, 20)
         assert all(isinstance(action, CloseGate | WriteMarker) for action in primary.decide(1.0))
-    primary.is_controller_silent = False
     assert ReleaseCommits(CommitReleaseCause.CLONE_BLOCKED) in primary.decide(1.0)

@@ -172,7 +172,7 @@ def decide_gate(
         return state, actions
     if isinstance(phase, Closed) and (release_cause := _find_release_cause(state, role, status, now)):
         # The engine counts a lost host until TCP gives up, and a marker for it would block the clone again.
-        if role.is_donor and (silent_replicas := _find_silent_replicas(state, status, now)):
+        if role.is_donor and (silent_replicas := _find_silent_replicas(state, now)):
             actions.append(DisconnectReplicas(silent_replicas))
         return replace(state, ack_wait=None, unlogged_marker_since=None), [
             *actions,
@@ -291,6 +291,9 @@ def _track_ack_wait(
 def _track_receptions(
     previous: Mapping[str, Reception], waiting_set: GtidSet, status: GateStatus, now: float
 ) -> dict[str, Reception]:
+    if status.is_controller_silent:
+        # The primary itself may be cut off, and a release would cost it its tail cut. No silence counts.
+        previous = {}
     receptions = {}
     for name in status.engine.connected_replicas:
         reception, replica = previous.get(name, Reception(None, now)), status.replicas.get(name)
@@ -302,9 +305,8 @@ def _track_receptions(
     return receptions
 
 
-def _find_silent_replicas(state: GateState, status: GateStatus, now: float) -> frozenset[str]:
-    """Without a controller the primary itself may be cut off, and a release would cost it its tail cut."""
-    if (wait := state.ack_wait) is None or status.is_controller_silent:
+def _find_silent_replicas(state: GateState, now: float) -> frozenset[str]:
+    if (wait := state.ack_wait) is None:
         return frozenset()
     timeout = extend_stall_timeout(TIMEOUTS.silent_replica, wait.unsynced_size)
     return frozenset(name for name, item in wait.receptions.items() if now - item.advanced_at >= timeout)
@@ -359,7 +361,7 @@ def _find_release_cause(
 ) -> CommitReleaseCause | None:
     if state.ack_wait is None:
         return None
-    if role.is_donor and (state.shortage_since is not None or _find_silent_replicas(state, status, now)):
+    if role.is_donor and (state.shortage_since is not None or _find_silent_replicas(state, now)):
         return CommitReleaseCause.CLONE_BLOCKED
     if status.engine.are_logins_blocked and now - state.ack_wait.started_at >= TIMEOUTS.blocked_log:
         return CommitReleaseCause.LOGINS_BLOCKED
