@@ -24,7 +24,7 @@ class CloneStallTracker:
         previous, self._progress = self._progress, {}
         for name, observation in view.observations.items():
             if (clone := observation.clone) and clone.copied_bytes < clone.total_bytes:
-                current = ActivityProgress((clone.attempt, clone.copied_bytes), view.now)
+                current = ActivityProgress((clone.attempt, clone.copied_bytes, clone.link_bytes), view.now)
                 is_unchanged = name in previous and previous[name].position == current.position
                 self._progress[name] = previous[name] if is_unchanged else current
 
