@@ -66,6 +66,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Causes that affect every copy](decisions/mysql-shared-causes.md)
 - [One law for the link and for commit latency](decisions/one-pacing-law.md)
 - [Which controller drives a cluster when a link fails](decisions/ownership-by-reachability.md)
+- [Layers in the agent and the MySQL driver](decisions/package-layers.md)
 - [Planner: barriers, evidence and lag](decisions/planner.md)
 - [The primary's lease, and progress in place of timers](decisions/primary-progress.md)
 - [Privileged writes in the independent check](decisions/privileged-workloads.md)
@@ -93,6 +94,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A process that mysqld waits for](decisions/syscall-guard.md)
 - [Stopping MySQL under systemd](decisions/systemd-shutdown.md)
 - [Temporary tablespaces had rows in clear text](decisions/temporary-tablespaces-in-memory.md)
+- [Tests that fail only for their own reason](decisions/test-isolation.md)
 - [The duration of the test suite](decisions/test-suite-duration.md)
 - [Timeouts at 2 TB](decisions/timeouts.md)
 - [A cluster was ready although its servers lacked the syscall guard](decisions/unguarded-servers-are-not-ready.md)
