@@ -167,6 +167,17 @@ def _is_failover_blocked(world: World) -> bool:
     )
 
 
+def _needs_diverged_copy(world: World) -> bool:
+    """Return whether no replica without a defect holds all the transactions of some diverged copy."""
+    replicas = [item for item in world.record.instances.values() if item is not world.record.primary_instance]
+    held_sets = [world.nodes[item.name].held for item in replicas if not (item.defect or item.is_removed)]
+    return any(
+        all(world.nodes[item.name].held & ~held for held in held_sets)
+        for item in replicas
+        if item.rows.difference
+    )
+
+
 def _has_lost_too_many_copies(world: World) -> bool:
     """Blocking is correct only if data was destroyed or diverged, and more than K instances have failed.
 
@@ -174,8 +185,8 @@ def _has_lost_too_many_copies(world: World) -> bool:
     and until the first barrier of a new cluster passes.
     """
     record = world.record
-    if any(instance.rows.difference for instance in record.instances.values()):
-        return True  # Only a diverged copy may have received the last write.
+    if _needs_diverged_copy(world):
+        return True
     # A resumed primary ends the exposure, but its writes without acks have no other copy until a barrier.
     has_lost_exposed_write = any(
         ack_count == 0
