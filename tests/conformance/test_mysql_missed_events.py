@@ -9,6 +9,9 @@ from tests.support.engine_cluster import wait_until
 
 pytestmark = pytest.mark.mysql
 
+DUE_DELAY = 20
+"""Seconds in which a test must record an event and stop its primary."""
+
 
 @pytest.fixture
 async def members(mysql_cluster):
@@ -81,7 +84,7 @@ async def test_failover_makes_up_only_the_runs_after_the_last_commit(members):
     primary, successor, acker = members
     await create_events(primary, successor, completed=3)
     await wait_until(lambda: read_run_counts(primary))
-    due_at = await create_events(primary, successor, missed=8, once=8)
+    due_at = await create_events(primary, successor, missed=DUE_DELAY, once=DUE_DELAY)
     await successor.wait_until_applied(primary)
     await primary.engine.stop()
     await wait_until_after(successor, due_at)
@@ -96,7 +99,7 @@ async def test_failover_repeats_no_recorded_run_after_a_commit_with_an_earlier_t
     await create_events(primary, successor, completed=3)
     await wait_until(lambda: successor.execute_as_root("SHOW TABLES FROM ackctl LIKE 'event_progress'"))
     await wait_until(lambda: successor.execute_as_root("SELECT COUNT(*) FROM ackctl.event_progress"))
-    due_at = await create_events(primary, successor, recorded=8)
+    due_at = await create_events(primary, successor, recorded=DUE_DELAY)
     await primary.execute_as_root("UPDATE ackctl.event_progress SET executed_at = %s", due_at)
     await successor.wait_until_applied(primary)
     await primary.engine.stop()
@@ -110,7 +113,7 @@ async def test_backup_lock_delays_the_scheduler_of_the_successor(members):
     primary, successor, acker = members
     await create_events(primary, successor, completed=3)
     await wait_until(lambda: read_run_counts(primary))
-    due_at = await create_events(primary, successor, missed=8)
+    due_at = await create_events(primary, successor, missed=DUE_DELAY)
     await primary.engine._connection.maintenance.events.prepare_demotion()
     await wait_until_after(primary, due_at)
     # This commit follows the due time, so only the demotion's record proves that the run is missing.
@@ -129,7 +132,7 @@ async def test_backup_lock_delays_the_scheduler_of_the_successor(members):
 
 async def test_run_after_a_rolled_back_switchover_is_not_repeated_by_a_failover(members):
     primary, successor, acker = members
-    due_at = await create_events(primary, successor, missed=8)
+    due_at = await create_events(primary, successor, missed=DUE_DELAY)
     await primary.engine.set_read_only(is_read_only=True)
     await wait_until_after(primary, due_at)
     await primary.engine.set_read_only(is_read_only=False)
@@ -146,7 +149,7 @@ async def test_primary_makes_up_its_own_run_once(members, outage):
     primary, acker, _ = members
     await create_events(primary, acker, completed=3)
     await wait_until(lambda: read_run_counts(primary))
-    due_at = await create_events(primary, acker, missed=8)
+    due_at = await create_events(primary, acker, missed=DUE_DELAY)
     for _ in range(2):
         await primary.engine.set_gate(is_open=False)
         await wait_until(lambda: primary.execute_as_root("SELECT @@event_scheduler = 'OFF'"))

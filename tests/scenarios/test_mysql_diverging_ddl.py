@@ -121,6 +121,8 @@ def test_replica_with_an_unreported_numbering_is_not_elected(start_scenario):
                     lambda status: status.state == "blocked" or status.primary == replica
                 )
                 assert status.primary != replica
+                column_query = "SHOW COLUMNS FROM app.counted LIKE 'number'"
+                wait_until(lambda: scenario.run_as_root(replica, column_query), "the new column", TIMEOUT)
                 assert scenario.run_as_root(replica, NUMBERS_QUERY) != expected_rows
         wait_for_equal_numbers(scenario, expected_rows)
 

@@ -16,7 +16,7 @@ pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 )
 def test_server_is_replaced_or_restarted_without_a_lost_write(start_scenario, signal_number, event_kind):
     mysql = {"options": {"max_binlog_size": "64K"}}
-    with start_scenario(replicas=2, ack_floor=1, host_count=3, rate=50.0, mysql=mysql) as scenario:
+    with start_scenario(replicas=2, ack_floor=1, host_count=3, mysql=mysql) as scenario:
         for fault_count, name in enumerate((scenario.replicas[0], scenario.primary), start=1):
             scenario.wait_for_writes(200)
             server = scenario.fleet.find_process(name)
