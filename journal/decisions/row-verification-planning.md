@@ -52,3 +52,11 @@ for the 3 hours of a clone. It now stays attached, and acks only while fewer tha
 A scenario with a locked replica showed that such a replica must not be a reference, since its applier can wait for hours.
 
 The model runs a comparison in one step, so it does not cover changes of the reference in the middle of one.
+
+## A primary's report can follow the comparison
+
+Each server examines its own log. In one run of the suite, a replica reported a numbering, was compared and diverged within 0.14 s, and the primary reported the same statement 23 ms later.
+Only checks that preceded the comparison could show that the primary is right, so the cluster stayed `blocked` (`copies_differ`) until an operator decided.
+
+Letting any later suspect of the primary decide was rejected: an unrelated `ALTER TABLE` would then discard a copy that `verify` had found to differ, and that may be the right one.
+A difference now awaits the primary's next report only if the replica had suspected those tables itself.

@@ -205,6 +205,29 @@ def test_primary_is_right_about_its_suspect_unless_it_doubts_itself(doubts_repor
     assert ("db-2" in cluster.record.instances) == doubts_reporter
 
 
+@pytest.mark.parametrize(
+    ("late_suspect", "is_own_suspect", "code"),
+    [
+        (SUSPECT, True, "converged"),
+        (replace(SUSPECT, table="app.b"), True, "copies_differ"),
+        (replace(SUSPECT, doubts_reporter=True), True, "copies_differ"),
+        (SUSPECT, False, "copies_differ"),
+    ],
+)
+def test_primary_can_report_its_suspect_after_the_replica_was_compared(late_suspect, is_own_suspect, code):
+    cluster = ComparedCluster(replicas=1)
+    cluster.results["db-2"] = VerificationState.DIFFERENT
+    if is_own_suspect:
+        cluster.reports["db-2"] = {"suspect_tables": (SUSPECT,)}
+    else:
+        cluster.record = commands.request_verification(cluster.record, frozenset(), cluster.now)
+    cluster.run_for(20)
+    assert cluster.outcome.reason.code == "copies_differ"
+    cluster.reports["db-1"] = {"suspect_tables": (late_suspect,)}
+    cluster.run_for(20)
+    assert cluster.outcome.reason.code == code
+
+
 def test_primary_that_doubts_itself_blocks_no_promotion_of_a_replica():
     cluster = ComparedCluster()
     suspect = replace(SUSPECT, blocks_promotion=True, doubts_reporter=True)
@@ -316,8 +339,8 @@ def test_plan_includes_the_time_of_a_comparison():
     }
     record = commands.request_verification(cluster.record, frozenset(), cluster.now)
     (plan,) = preview_changes([record], {"db": observations}, cluster.resources, cluster.now).clusters
-    assert "db-2 with db-1 (request), in about 1h23m" in plan.steps[1].description
-    assert plan.estimated_seconds == pytest.approx(10_000, abs=1)
+    assert "db-2 with db-1 (request), in about 2h46m" in plan.steps[1].description
+    assert plan.estimated_seconds == pytest.approx(20_000, abs=1)
     record = commands.request_verification(cluster.record, frozenset({"app.a"}), cluster.now)
     (plan,) = preview_changes([record], {"db": observations}, cluster.resources, cluster.now).clusters
     assert plan.steps[1].description.endswith("if that is all its data")

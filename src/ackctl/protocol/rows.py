@@ -88,6 +88,11 @@ class RowDifference(Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     """The comparison that found it has ended."""
     is_outvoted: bool = False
     """The primary's rows are known to be the right ones."""
+    awaited_report: tuple[str, int] | None = None
+    """The primary and its `suspect_sequence`, if the replica has suspected the tables itself.
+
+    Each server examines its own log, so the primary's report of the same statement can follow the comparison.
+    """
 
 
 class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -28,6 +28,7 @@ from ackctl.protocol.steps.verification import (
     CompareRows,
     EndVerificationWaiver,
     FinishVerification,
+    OutvoteReplica,
     ResumeComparison,
     ScheduleVerification,
     SkipVerification,
@@ -55,7 +56,22 @@ def plan_verification(view: ClusterView, primary: InstanceRecord) -> Decisions:
         is_due = instance in comparable and not (record.verification_error or record.decommission)
         if decision := _plan_comparison(view, primary, instance, checks if is_due else []):
             yield decision
+    yield from _plan_late_reports(view, primary)
     yield from _explain_disputes(view, comparable)
+
+
+def _plan_late_reports(view: ClusterView, primary: InstanceRecord) -> Decisions:
+    observation = view.get_live_observation(primary)
+    suspects = observation.suspect_tables if observation else ()
+    if not suspects or any(suspect.doubts_reporter for suspect in suspects):
+        return
+    for replica in view.record.instances.values():
+        difference = replica.rows.difference
+        if difference and difference.is_complete and difference.awaited_report and replica.has_disputed_rows:
+            reporter, sequence = difference.awaited_report
+            tables = {suspect.table for suspect in suspects if suspect.sequence > sequence}
+            if reporter == primary.name and (None in tables or frozenset() < difference.tables <= tables):
+                yield OutvoteReplica(replica.name)
 
 
 def _plan_periodic_verification(view: ClusterView) -> Decisions:

@@ -289,6 +289,13 @@ class MarkDiverged(Step, frozen=True):
             # The check of a switchover or a removal is otherwise no longer due for this replica.
             record = record_updates.add_row_check(record, comparison.check, {self.instance})
         difference = RowDifference(tables=self.tables, detail=self.detail)
+        is_own_suspect = any(
+            (check.cause, check.source) == (CheckCause.SUSPECT, "")
+            and includes_tables(check.tables, self.tables)
+            for check in instance.rows.checks
+        )
+        if is_own_suspect and (primary := record.primary_instance):
+            difference = replace(difference, awaited_report=(primary.name, primary.rows.suspect_sequence))
         return _update_rows(record, self.instance, difference=difference, matches=())
 
     def describe(self) -> str:
@@ -307,7 +314,12 @@ class RecordRowDifference(Step, frozen=True):
         name, rows = self.instance, record.instances[self.instance].rows
         difference = rows.difference or RowDifference(tables=self.tables, detail=self.detail)
         if not difference.is_complete:
-            difference = RowDifference(tables=self.tables, detail=self.detail, is_complete=True)
+            difference = RowDifference(
+                tables=self.tables,
+                detail=self.detail,
+                is_complete=True,
+                awaited_report=difference.awaited_report,
+            )
             checks = [check for check in rows.checks if includes_tables(check.tables, self.tables)]
             reporters = {check.source for check in checks if check.cause is CheckCause.SUSPECT}
             is_primary_doubted = any(
@@ -327,6 +339,22 @@ class RecordRowDifference(Step, frozen=True):
 
     def describe(self) -> str:
         return f"the comparison of {self.instance} has ended: {self.detail}"
+
+
+class OutvoteReplica(Step, frozen=True):
+    """The primary has reported the tables in which the replica was already found to differ."""
+
+    is_reported: ClassVar[bool] = False
+    instance: str
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        difference = record.instances[self.instance].rows.difference
+        return _update_rows(
+            record, self.instance, difference=difference and replace(difference, is_outvoted=True)
+        )
+
+    def describe(self) -> str:
+        return f"clients have seen the primary's rows, not those of {self.instance}"
 
 
 class RecheckRows(Step, frozen=True):

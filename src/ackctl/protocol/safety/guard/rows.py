@@ -82,9 +82,26 @@ def _check_difference(
             for other in view.replicas
         )
         require(
-            (old.rows.difference and old.rows.difference.is_outvoted) or is_suspect or has_witness,
+            (old.rows.difference and old.rows.difference.is_outvoted)
+            or is_suspect
+            or has_witness
+            or _has_late_report(view, old),
             f"rule 20: no other copy shows that the rows of {name} are the wrong ones",
         )
+
+
+def _has_late_report(view: ClusterEvidence, instance: InstanceRecord) -> bool:
+    difference, primary = instance.rows.difference, view.primary
+    observation = view.get_live_observation(primary)
+    if not (difference and difference.awaited_report and primary and observation):
+        return False
+    reporter, sequence = difference.awaited_report
+    tables = {
+        item.table
+        for item in observation.suspect_tables
+        if item.sequence > sequence and not item.doubts_reporter
+    }
+    return reporter == primary.name and (None in tables or frozenset() < difference.tables <= tables)
 
 
 def _check_use(before: ClusterRecord, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord) -> None:
