@@ -2,6 +2,7 @@
 
 import pytest
 
+from ackctl.engines.mysql.primary.scheduled_events.tables import STATUS_TABLE, read_table
 from tests.support.engine_cluster import UNLIMITED_RATE, wait_until
 
 pytestmark = pytest.mark.mysql
@@ -26,6 +27,19 @@ async def read_events(server):
 
 async def wait_for_execution(server, name):
     await wait_until(lambda: server.read_row(name), lambda port: port == str(server.context.port))
+
+
+async def wait_until_recorded(primary, name):
+    """A primary withdraws the record of a change in the current second, and stores it again afterward."""
+    query = "SELECT last_altered < UTC_TIMESTAMP() FROM information_schema.events WHERE event_name = %s"
+    await wait_until(lambda: primary.execute_as_root(f"SET time_zone = '+00:00'; {query}", name))
+    events = primary.engine._connection.maintenance.events
+    await events.reconcile_events()
+    await events._recorder.wait_for_recording()
+    async with primary.open_root_session() as session:
+        await wait_until(
+            lambda: read_table(session, STATUS_TABLE), lambda rows: name in (row[1] for row in rows)
+        )
 
 
 def list_unexpected_warnings(status):
@@ -66,6 +80,7 @@ async def test_events_follow_a_switchover_and_a_failover_to_a_clone(mysql_cluste
         held_set = (await replica.engine.read_status()).held_set
         assert held_set <= (await second.engine.read_status()).held_set
 
+    await wait_until_recorded(second, "late")
     # The primary fails before its agent has seen this event.
     await second.engine.disconnect()
     await second.execute_as_root(format_event("unseen", "DISABLE"))
