@@ -11,10 +11,8 @@ would leave time for the others. A timeout also closed the connection, and the n
 |---|---|
 | The whole timeout for each member | A hung member would cost 5 s, more than a controller's lease. |
 | Send the request to a second member too | A repeated transaction reports its own write as a conflict. |
-| Probe with a read | By my understanding of etcd, reads also wait for a slow disk, so noise would decide. Not tried. |
-| **Probe with `cluster/member/list` (chosen)** | The member is probed after 0.5 s, and the others 1 s later. The request moves only if another answers first, which equal slowness does not cause. |
-
-A member whose disk alone hangs answers probes. It now costs one request its whole timeout, instead of a third.
+| Probe with `cluster/member/list`, and move if another member answers first | Built first. It missed [a hung disk](#a-hung-disk). |
+| **Probe with a read, and move only if another member answers within 0.5 s (chosen)** | Reads also wait for a slow disk, so the order of the answers is noise. But no member of a slow store answers promptly. |
 
 Three more waits were of the same kind:
 
@@ -33,7 +31,17 @@ Each is one run. The 14 s are 2 s of detection and four commits in sequence. The
 
 ## A hung disk
 
-With the fsyncs of etcd's leader suspended by `strace` and a host lost at the same time, writes stopped for 5.9 and 18.7 s in two runs, and for
-3.2 s in one run of 0.5.0. With a follower's disk it was 3.9 s. The cores were saturated, and each controller orders the members at random.
-After the election, reads timed out on healthy members too. Each timeout costs 5 s and selects the next member, which can be the hung one.
-Sending a repeatable request to a second member would shorten that, but adds load to a slow store. Not tried.
+With the fsyncs of etcd's leader suspended by `strace` and a host lost at the same time, the first design stopped writes for 5.9 and 18.7 s on
+saturated cores, against 3.2 s in 0.5.0. Requests to each member of etcd 3.4.16 showed why:
+
+| Fsyncs | `cluster/member/list` | Linearizable read | Write |
+|---|---|---|---|
+| Hung on this member | 10 ms | Never | Never |
+| Hung on another follower | 10 ms | 10 ms | 10 ms |
+| Hung on the leader | 10 ms | Up to 7 s on a member that read during the election | Never, if sent before the election |
+| 0.8 s on every member | 10 ms | 1.6 s or more | 1.6 s or more |
+
+So the probe is now a read, repeated every 0.5 s. A request also ends when an answer shows a new Raft term, because the old leader may have dropped it.
+That member is kept: the next one in the list can be the hung one. In five runs each, the stall fell from 11.7, 11.7, 6.6, 6.9 and 2.4 s to 2.9, 2.8, 2.8, 3.6 and 2.9 s.
+
+A member that fails while the others are slow now costs one request its whole timeout.

@@ -17,6 +17,15 @@ from tests.support.etcd_cluster import EtcdCluster
 pytestmark = pytest.mark.etcd
 
 
+async def start_members(exit_stack, handlers):
+    endpoints = []
+    for handler in handlers:
+        application = web.Application()
+        application.router.add_post("/v3/{route:.*}", handler)
+        endpoints.append(f"127.0.0.1:{(await exit_stack.enter_async_context(TestServer(application))).port}")
+    return StoreSettings(kind="etcd", endpoints=tuple(endpoints), request_timeout_seconds=11)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 async def test_requests_and_watches_leave_a_failed_member(
     tmp_path, exit_stack, connect, create_mirror, signal_number
@@ -45,14 +54,41 @@ async def test_slow_member_has_the_whole_timeout(exit_stack, connect, is_probe_s
         await asyncio.sleep(4 if is_transaction or is_probe_slow else 0)
         return web.json_response({"header": {"revision": "7"}, "succeeded": True})
 
-    endpoints = []
-    for _ in range(3):
-        application = web.Application()
-        application.router.add_post("/v3/{route:.*}", answer_slowly)
-        endpoints.append(f"127.0.0.1:{(await exit_stack.enter_async_context(TestServer(application))).port}")
-    store = await connect(StoreSettings(kind="etcd", endpoints=tuple(endpoints), request_timeout_seconds=11))
+    store = await connect(await start_members(exit_stack, [answer_slowly] * 3))
     assert await store.compare_and_swap({"a": ABSENT}, [Put("a", b"")]) == 7
     assert len(transactions) == 1
+
+
+async def test_read_leaves_a_member_whose_disk_hangs(exit_stack, connect):
+    async def answer_from_memory(request):
+        if request.path != "/v3/cluster/member/list":
+            await asyncio.Future()
+        return web.json_response({"header": {}})
+
+    async def answer_at_once(request):
+        return web.json_response({"header": {"revision": "7"}})
+
+    store = await connect(await start_members(exit_stack, [answer_from_memory] * 2 + [answer_at_once]))
+    assert (await store.read_prefix("")).revision == 7
+
+
+async def test_election_ends_a_dropped_transaction_and_keeps_the_member(exit_stack, connect):
+    transaction_ports = []
+
+    async def drop_first_transaction(request):
+        if request.path == "/v3/kv/txn":
+            transaction_ports.append(request.url.port)
+            if len(transaction_ports) == 1:
+                await asyncio.Future()
+        header = {"revision": "7", "raft_term": "3" if transaction_ports else "2"}
+        return web.json_response({"header": header, "succeeded": True})
+
+    store = await connect(await start_members(exit_stack, [drop_first_transaction] * 3))
+    await store.read_key("a")
+    with pytest.raises(StoreUnavailableError, match="since an election"):
+        await store.compare_and_swap({}, [Put("a", b"")])
+    assert await store.compare_and_swap({}, [Put("a", b"")]) == 7
+    assert transaction_ports[0] == transaction_ports[1]
 
 
 async def test_request_leaves_a_suspended_member_within_its_timeout(tmp_path, exit_stack, connect):

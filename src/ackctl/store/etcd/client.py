@@ -8,14 +8,21 @@ from typing import NoReturn
 
 import structlog
 
-from ackctl.store.etcd.gateway import Body, Gateway, MemberError, ResponseTooLargeError, cancel_tasks
+from ackctl.store.etcd.gateway import (
+    Body,
+    Gateway,
+    LeaderChangedError,
+    MemberError,
+    ResponseTooLargeError,
+    cancel_tasks,
+)
 from ackctl.store.etcd.messages import (
-    CompactionResponse,
     Event,
     KeepAliveResponse,
     KeyValue,
     LeaseResponse,
     RangeResponse,
+    Response,
     TransactionResponse,
     WatchResponse,
 )
@@ -123,7 +130,7 @@ class EtcdStore(Store):
         revision, self._marked_revision = self._marked_revision, self._watched_revision
         self._marked_at, self._bytes_since_mark = now, 0
         if revision and not await self._has_foreign_keys():
-            await self._gateway.send_request("kv/compaction", {"revision": revision}, CompactionResponse)
+            await self._gateway.send_request("kv/compaction", {"revision": revision}, Response)
 
     async def close(self) -> None:
         await self._gateway.close()
@@ -204,12 +211,13 @@ class EtcdStore(Store):
 
     async def _probe_revision(self, url: str, revision: int) -> NoReturn:
         """Raise MemberError once the member at `url` fails or has lost `revision`."""
-        probe = {"key": self._namespace + b"\0"}
+        gateway = self._gateway
         while True:
             await asyncio.sleep(WATCH_PROBE_INTERVAL_SECONDS)
-            response = await self._gateway.send_member_request(url, "kv/range", probe, RangeResponse)
-            if response.header.revision < revision:
-                raise MemberError(url, f"revision fell from {revision} to {response.header.revision}")
+            with contextlib.suppress(LeaderChangedError):
+                response = await gateway.send_member_request(url, "kv/range", gateway.probe, RangeResponse)
+                if response.header.revision < revision:
+                    raise MemberError(url, f"revision fell from {revision} to {response.header.revision}")
 
     def _merge_events(self, events: Sequence[Event]) -> Changes:
         latest_events = sorted(

@@ -1,7 +1,7 @@
 """HTTP requests to the members of an etcd cluster, with failover between them.
 
 A slow member gets the whole timeout, because the others share its commit latency. A request leaves it
-sooner only if it does not answer a probe that another member answers.
+sooner only if it does not answer a read that another member answers promptly, or after an election.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from ackctl.store.etcd.messages import ErrorResponse
+from ackctl.store.etcd.messages import ErrorResponse, RangeResponse, Response
 from ackctl.store.interface import LeaseExpiredError, StoreError, StoreFullError, StoreUnavailableError
 from ackctl.store.settings import StoreSettings
 from ackctl.transport.client import create_connector, get_base_url
@@ -23,11 +23,8 @@ Body = Mapping[str, object]
 RETRY_DELAY_SECONDS = 0.05
 READ_BUFFER_BYTES = 4 * 1024**2
 MAX_CONCURRENT_REQUESTS_PER_ROUTE = 256
-PROBE_ROUTE = "cluster/member/list"
-"""A member answers it from memory, so a slow disk does not delay it. One without a leader refuses it."""
-PROBE_DELAY_SHARE = 0.1
-PROBE_HEAD_START_SHARE = 0.2
-"""Shares of the timeout: from a request to its member's probe, and from there to the others' probes."""
+PROBE_INTERVAL_SHARE = 0.1
+"""The part of the timeout between the probes of an unanswered request, and for a prompt answer."""
 # The gRPC codes InvalidArgument, PermissionDenied, ResourceExhausted and Unauthenticated.
 _REFUSAL_CODES = frozenset({3, 7, 8, 16})
 _LEASE_NOT_FOUND = "etcdserver: requested lease not found"
@@ -35,6 +32,7 @@ _RESPONSE_TOO_LARGE = "grpc: received message larger than max"
 _NO_SPACE = "etcdserver: mvcc: database space exceeded"
 _OUT_OF_RANGE_CODE = 11
 _NO_LEADER = "etcdserver: no leader"
+_LEADER_CHANGED = "etcdserver: leader changed"
 
 
 class MemberError(Exception):
@@ -43,6 +41,10 @@ class MemberError(Exception):
     def __init__(self, url: str, reason: str, *, may_have_applied: bool = True) -> None:
         super().__init__(f"{url}: {reason}")
         self.may_have_applied = may_have_applied
+
+
+class LeaderChangedError(MemberError):
+    """The member is healthy. The old leader may have dropped the request, which etcd then never answers."""
 
 
 class ResponseTooLargeError(StoreError):
@@ -54,6 +56,9 @@ class Gateway:
         self._urls = [get_base_url(endpoint, settings.tls) for endpoint in settings.endpoints]
         self.current_url = self._urls[0]
         self._timeout_seconds = settings.request_timeout_seconds
+        self.probe = {"key": settings.namespace.encode() + b"\0"}
+        """A linearizable read. It needs the member's disk and its leader."""
+        self._raft_term = 0
         self._member_checks: dict[str, asyncio.Task[bool]] = {}
         # One limit per route, so that a burst of transactions cannot delay a lease renewal.
         self._semaphores: dict[str, asyncio.Semaphore] = {}
@@ -78,13 +83,14 @@ class Gateway:
                     try:
                         return await self.send_member_request(url, route, body, response_type)
                     except MemberError as error:
-                        self.skip_member(url)
+                        if not isinstance(error, LeaderChangedError):
+                            self.skip_member(url)
                         reason = str(error)
                         if error.may_have_applied and not is_repeatable:
                             break
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
         except TimeoutError:
-            # A member whose disk hangs answers probes.
+            # No member of a slow store answers promptly, so the probes do not find a failed one.
             self.skip_member(url)
         raise StoreUnavailableError(f"etcd is unavailable for {route}: {reason}")
 
@@ -92,14 +98,19 @@ class Gateway:
         self, url: str, route: str, body: Body, response_type: type[ResponseT]
     ) -> ResponseT:
         request = asyncio.create_task(self._read_response(url, route, body, response_type))
-        probe_delay = PROBE_DELAY_SHARE * self._timeout_seconds if len(self._urls) > 1 else None
+        probe_delay = PROBE_INTERVAL_SHARE * self._timeout_seconds if len(self._urls) > 1 else None
+        raft_term = self._raft_term
         try:
             while not (await asyncio.wait([request], timeout=probe_delay))[0]:
                 if (check := self._member_checks.get(url)) is None or check.done():
                     check = self._member_checks[url] = asyncio.create_task(self._check_member(url))
                 await asyncio.wait([request, check], return_when=asyncio.FIRST_COMPLETED)
-                if not request.done() and (check.cancelled() or not check.result()):
+                if request.done():
+                    break
+                if check.cancelled() or not check.result():
                     raise MemberError(url, "no answer to a probe that another member has answered")
+                if raft_term not in (0, self._raft_term):
+                    raise LeaderChangedError(url, f"no answer since an election in raft_term={raft_term}")
             return request.result()
         finally:
             await cancel_tasks([request])
@@ -128,28 +139,39 @@ class Gateway:
         await self._session.close()
 
     async def _check_member(self, url: str) -> bool:
-        """Return False, and select that member, if another one answers a later probe before `url` does."""
-        probes = {url: asyncio.create_task(self._probe_member(url))}
+        """Return False, and select that member, if another one answers promptly while `url` does not.
+
+        A read that was sent during an election can stay unanswered, so each round sends new probes.
+        """
+        interval = PROBE_INTERVAL_SHARE * self._timeout_seconds
+        own_probe = asyncio.create_task(self._probe_member(url, self._timeout_seconds))
+        probes: list[asyncio.Task[str | None]] = []
         try:
-            await asyncio.wait(probes.values(), timeout=PROBE_HEAD_START_SHARE * self._timeout_seconds)
-            if probes[url].done() and probes[url].result():
-                return True
-            probes |= {
-                other: asyncio.create_task(self._probe_member(other)) for other in self._urls if other != url
-            }
-            for probe in asyncio.as_completed(probes.values()):
-                if (responsive_url := await probe) is not None:
+            while not (await asyncio.wait([own_probe], timeout=interval))[0] or not own_probe.result():
+                has_failed = own_probe.done()
+                probes = [
+                    asyncio.create_task(self._probe_member(other, interval))
+                    for other in self._urls
+                    if other != url
+                ]
+                responsive_url = next(filter(None, await asyncio.gather(*probes)), None)
+                if responsive_url and not (own_probe.done() and own_probe.result()):
                     self.current_url = responsive_url if url == self.current_url else self.current_url
-                    return responsive_url == url
+                    return False
+                if has_failed:
+                    break
             return True
         finally:
-            await cancel_tasks(probes.values())
+            await cancel_tasks([own_probe, *probes])
 
-    async def _probe_member(self, url: str) -> str | None:
+    async def _probe_member(self, url: str, timeout_seconds: float) -> str | None:
         """Return `url` if the member answers. A refusal of the account is an answer too."""
         try:
-            await self._read_response(url, PROBE_ROUTE, {}, object)
-        except (MemberError, StoreUnavailableError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._read_response(url, "kv/range", self.probe, RangeResponse)
+        except LeaderChangedError:
+            return url
+        except (MemberError, StoreUnavailableError, TimeoutError):
             return None
         except StoreError:
             pass
@@ -159,7 +181,10 @@ class Gateway:
         self, url: str, route: str, body: Body, response_type: type[ResponseT]
     ) -> ResponseT:
         async with self._post(url, route, body, self._timeout_seconds) as response:
-            return msgspec.json.decode(await response.read(), type=response_type, strict=False)
+            result = msgspec.json.decode(await response.read(), type=response_type, strict=False)
+        if isinstance(result, Response):
+            self._raft_term = result.header.raft_term
+        return result
 
     @contextlib.asynccontextmanager
     async def _post(
@@ -202,5 +227,7 @@ def _convert_error(url: str, status: int, body: bytes) -> Exception:
         return StoreUnavailableError(f"{url} was compacted or restored during a read: {error.message}")
     if error.code in _REFUSAL_CODES:
         return StoreError(f"{url} refused the request: {error.message}")
+    if error.message == _LEADER_CHANGED:
+        return LeaderChangedError(url, error.message)
     reason = error.message or f"HTTP {status}: {body[:200].decode(errors='replace')}"
     return MemberError(url, reason, may_have_applied=error.message != _NO_LEADER)

@@ -5,6 +5,11 @@ from msgspec import Struct
 
 class Header(Struct):
     revision: int = 0
+    raft_term: int = 0
+
+
+class Response(Struct):
+    header: Header
 
 
 class KeyValue(Struct):
@@ -13,19 +18,13 @@ class KeyValue(Struct):
     value: bytes = b""
 
 
-class RangeResponse(Struct):
-    header: Header
+class RangeResponse(Response):
     kvs: list[KeyValue] = []
     more: bool = False
 
 
-class TransactionResponse(Struct):
-    header: Header
+class TransactionResponse(Response):
     succeeded: bool = False
-
-
-class CompactionResponse(Struct):
-    header: Header
 
 
 class LeaseResponse(Struct, rename={"lease_id": "ID", "ttl_seconds": "TTL"}):
