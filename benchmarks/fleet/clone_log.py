@@ -16,18 +16,25 @@ class Clone(NamedTuple):
     ended_at: float
 
 
+def read_events(client: Client, kinds: tuple[str, ...], since: float) -> Iterator[api.Event]:
+    """`since` is a Unix time."""
+    cursor = 0
+    while (
+        response := client.call(api.EVENTS, api.EventsRequest(after=cursor, kinds=kinds, limit=10_000))
+    ).events:
+        yield from (event for event in response.events if event.time >= since)
+        cursor = response.cursor
+
+
 def read_clones(client: Client, since: float) -> Iterator[Clone]:
     """Yield the clones that started after the Unix time `since` and have ended."""
     start_times: dict[str, float] = {}
-    request = api.EventsRequest(after=0, kinds=("start_clone", *CLONE_END_KINDS), limit=10_000)
-    while (response := client.call(api.EVENTS, request)).events:
-        for event in (event for event in response.events if event.time >= since):
-            instance = event.details["member"][0] if "member" in event.details else event.details["instance"]
-            if event.kind == "start_clone":
-                start_times[instance] = event.time
-            elif instance in start_times:
-                yield Clone(start_times.pop(instance), event.time)
-        request = api.EventsRequest(after=response.cursor, kinds=request.kinds, limit=request.limit)
+    for event in read_events(client, ("start_clone", *CLONE_END_KINDS), since):
+        instance = event.details["member"][0] if "member" in event.details else event.details["instance"]
+        if event.kind == "start_clone":
+            start_times[instance] = event.time
+        elif instance in start_times:
+            yield Clone(start_times.pop(instance), event.time)
 
 
 def describe_clones(clones: Sequence[Clone], budget: int) -> str:

@@ -26,6 +26,7 @@ from benchmarks.fleet import remote_load
 from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.inventory import list_hosts, read_inventory
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
+from benchmarks.fleet.phase_times import describe_phases, read_end_times
 from benchmarks.fleet.resize import (
     CHANGES,
     HOT_CLUSTER,
@@ -166,6 +167,7 @@ def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
     print_figure("status requests", describe_durations(request_durations))
     clones = list(read_clones(client, options.start_time))
     print_figure("clones", describe_clones(clones, options.clone_budget))
+    print_figure("phases", describe_phases(read_end_times(client, options.start_time)))
     clone_count = count_clones(assign_all_changes(options))
     print_figure("resize", describe_resize(duration, clone_count, options.clone_budget))
     return True

@@ -34,6 +34,7 @@ from benchmarks.fleet.measurement import (
     sample_request_durations,
     wait_until_ready,
 )
+from benchmarks.fleet.phase_times import describe_phases, read_end_times
 
 HOT_CLUSTER = "hot"
 CLONE_DURATION = 10.0
@@ -215,6 +216,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
             print_figure("status requests", describe_durations(request_durations))
             clones = list(read_clones(fleet.client, unix_start_time))
             print_figure("clones", describe_clones(clones, clone_budget or default_budget))
+            print_figure("phases", describe_phases(read_end_times(fleet.client, unix_start_time)))
         print_figure("resize", describe_resize(duration, clone_count, clone_budget or default_budget))
         added_cores = sum(cores.get(kind, 0.0) - idle_cores.get(kind, 0.0) for kind in CONTROL_KINDS)
         print_figure("CPU time for each clone", f"{added_cores * duration / clone_count:.2f} s")
