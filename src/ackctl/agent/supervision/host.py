@@ -1,6 +1,7 @@
 """The instances of one host, and the controllers that observe them."""
 
 import asyncio
+import contextvars
 import fcntl
 import os
 import re
@@ -31,6 +32,7 @@ from ackctl.agent.storage.host_monitor import HostDiskMonitor
 from ackctl.agent.supervision.ports import find_free_port
 from ackctl.agent.supervision.program_version import MysqldVersion
 from ackctl.agent.supervision.supervisor import Supervisor
+from ackctl.agent.supervision.thread_pools import ContextExecutor, create_pool_context
 from ackctl.agent.verification.verifier import Verifier
 from ackctl.engines.interface import Engine, EngineError, InstanceContext
 from ackctl.engines.registry import create_engine
@@ -87,6 +89,7 @@ class Host:
         self.agent_id = _ensure_agent_id(self._directory.parent / "agent-id")
         self._tasks: set[asyncio.Task[None]] = set()
         self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
+        self._pool_contexts: dict[str, contextvars.Context] = {}
         self.jobs = JobScheduler()
         self._verifiers: dict[str, Verifier] = {}
         self.clone_sources: dict[str, CloneSources] = {}
@@ -103,6 +106,7 @@ class Host:
 
     async def start_supervisors(self) -> None:
         """Return when every instance has an observation, so that no report omits one."""
+        asyncio.get_running_loop().set_default_executor(ContextExecutor())
         for instance in self.instances.values():
             self._supervise_instance(instance)
         for instance in list(self.instances.values()):
@@ -179,7 +183,7 @@ class Host:
             instance.log.warning("configuration_rejected", detail="a recovery has ended its epoch")
         elif instance.accept_configuration(configuration):
             self._verifiers[name].follow_configuration()
-            self._start_task(self._store_configuration(instance))
+            self._start_task(self._store_configuration(instance), instance)
         elif instance.observation and instance.observation.accepted_version >= configuration.version:
             instance.push_observation()
 
@@ -188,7 +192,7 @@ class Host:
             state = instance.state_file.current
             if message.summary.supersedes(state.record_summary, state.configuration):
                 instance.state_file.update(record_summary=message.summary)
-                self._start_task(_store_summary(instance))
+                self._start_task(_store_summary(instance), instance)
 
     async def store_closed_epochs(self, epochs: Mapping[str, int]) -> None:
         """Keep a recovery's reading true until its configurations arrive. `epochs` is by instance name."""
@@ -224,13 +228,15 @@ class Host:
         self._verifiers[instance.name] = Verifier(instance, self.jobs)
         self._verifiers[instance.name].follow_configuration()
         self.clone_sources[instance.name] = sources = CloneSources(instance)
-        self._instance_tasks[instance.name] = [
-            self._start_task(sources.throttle_forever()),
-            self._start_task(pace_first_start(instance)),
-            self._start_task(maintain_bases(instance, lambda: self.disk.report)),
-            self._start_task(Supervisor(instance).run()),
-            self._start_task(self.disk.monitor_instance(instance)),
-        ]
+        self._pool_contexts[instance.name] = create_pool_context()
+        coroutines = (
+            sources.throttle_forever(),
+            pace_first_start(instance),
+            maintain_bases(instance, lambda: self.disk.report),
+            Supervisor(instance).run(),
+            self.disk.monitor_instance(instance),
+        )
+        self._instance_tasks[instance.name] = [self._start_task(item, instance) for item in coroutines]
 
     def _drop_excess_tombstones(self, deleted: Instance) -> None:
         for instance in tombstones.find_excess_tombstones(self.instances.values(), deleted.configuration):
@@ -238,13 +244,18 @@ class Host:
                 self.instances[instance.name],
                 self.clone_sources[instance.name],
                 self._verifiers[instance.name],
+                self._pool_contexts[instance.name],
             )
             for task in self._instance_tasks.pop(instance.name):
                 task.cancel()
             self._start_task(asyncio.to_thread(tombstones.delete_tombstone, instance))
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
+    def _start_task(
+        self, coroutine: Coroutine[Any, Any, None], instance: Instance | None = None
+    ) -> asyncio.Task[None]:
+        """The task uses the thread pool of `instance`."""
+        context = self._pool_contexts[instance.name].copy() if instance else None
+        task = asyncio.create_task(coroutine, context=context)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
