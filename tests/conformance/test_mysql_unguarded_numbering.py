@@ -19,6 +19,9 @@ SHARED_TABLE = (
     "CREATE TABLE app.{0} (amount INT) TABLESPACE innodb_system; INSERT INTO app.{0} VALUES (1), (2)"
 )
 NUMBERING = f"ALTER TABLE app.shared {ADD}"
+NUMBERED_COLUMNS = "amount INT, number INT AUTO_INCREMENT PRIMARY KEY"
+PARTITIONING = "PARTITION BY KEY () PARTITIONS 1"
+EXCHANGE = "ALTER TABLE app.shared EXCHANGE PARTITION p0 WITH TABLE app.other"
 
 
 @pytest.fixture(autouse=True)
@@ -137,6 +140,41 @@ async def test_move_of_a_table_that_awaits_its_comparison_suspects_all_tables(my
     assert await list_suspects(f"DROP TABLE other; {numbering}", is_pending=True) == ["app.shared"]
     await list_suspects("DO 0", is_pending=False)
     assert await list_suspects(swap, is_pending=False) == ["app.shared"]
+
+
+async def test_exchange_of_a_partition_after_a_numbering_without_a_guard_suspects_all_tables(
+    series_cluster, monkeypatch
+):
+    disable_guard(monkeypatch)
+    (primary,) = await start_cluster(series_cluster)
+    set_up = f"DROP DATABASE app; CREATE DATABASE app; USE app; CREATE TABLE other ({NUMBERED_COLUMNS})"
+    rows = "INSERT INTO shared (amount) VALUES (1), (2)"
+    cases = {
+        f"CREATE TABLE shared (amount INT); {rows}; {NUMBERING}; ALTER TABLE other {PARTITIONING}; "
+        "ALTER TABLE `app`.`other` EXCHANGE PARTITION p0 WITH TABLE `shared` WITHOUT VALIDATION": [None],
+        f"CREATE TABLE shared (amount INT); {rows}; {NUMBERING} {PARTITIONING}; {EXCHANGE}": [None],
+        f"CREATE TABLE shared ({NUMBERED_COLUMNS}) {PARTITIONING}; {rows}; {EXCHANGE}": [],
+    }
+    assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
+
+
+@pytest.mark.parametrize("is_already_suspect", [False, True])
+async def test_exchange_of_a_partition_after_a_numbering_in_a_shared_tablespace_suspects_all_tables(
+    series_cluster, is_already_suspect
+):
+    """Only a table that has left its shared tablespace can take part in an exchange."""
+    (server,) = await start_cluster(series_cluster)
+    suspect_file = server.engine.suspect_file
+    suspect_file.awaits_comparison = lambda _: True
+    await server.execute_as_root(
+        f"{NUMBERING}; ALTER TABLE app.shared TABLESPACE innodb_file_per_table {PARTITIONING}; "
+        f"CREATE TABLE app.other ({NUMBERED_COLUMNS})"
+    )
+    if is_already_suspect:
+        await server.engine._connection.maintenance._numbering_check.examine_log()
+        assert suspect_file.list_pending_tables() == {"app.shared"}
+    await server.execute_as_root(EXCHANGE)
+    assert await read_final_suspects(server) == [None]
 
 
 @pytest.mark.parametrize("interruption", ["reconnection", "crash"])

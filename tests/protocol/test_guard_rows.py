@@ -13,6 +13,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import RequestedReplacement
 from ackctl.protocol.rows import CheckCause, Match, RowCheck, RowDifference
 from ackctl.protocol.safety.guard import rows
+from ackctl.protocol.steps.recomputed_values import ReleaseFormerPrimary
 from ackctl.protocol.steps.verification import CompareRows, MarkDiverged, RecordSuspectTable
 from ackctl.protocol.verification import VerificationReport, VerificationState
 from tests.support.controller_records import get_placement
@@ -49,6 +50,27 @@ def pass_barrier(record):
 
 EARLIER_RESULT = {"verification": VerificationReport(number=0, state=VerificationState.EQUAL)}
 REFUSALS = [
+    Refusal(
+        "although its successor may have computed other values",
+        [configure_instance("db-2", lifecycle=Lifecycle.DELETED)],
+        [
+            set_rows("db-2", recomputed_tables=TABLES),
+            steps.BeginRemoval("db-2"),
+            pass_barrier,
+            steps.RequestBarrier("db-2"),
+            configure_instance("db-2", lifecycle=Lifecycle.STOPPED),
+        ],
+    ),
+    Refusal(
+        "nothing shows that the primary has the generated values",
+        [ReleaseFormerPrimary("db-2")],
+        [set_rows("db-2", recomputed_tables=TABLES)],
+    ),
+    Refusal(
+        "nothing shows that the primary has the generated values",
+        [ReleaseFormerPrimary("db-2")],
+        [set_rows("db-2", awaits_table_scan=True), record_updates.request_table_scan],
+    ),
     Refusal("only a command waives", [set_record(is_verification_waived=True)]),
     Refusal("only a command gives up the rows", [set_instance("db-2", is_difference_accepted=True)]),
     Refusal(

@@ -33,6 +33,15 @@ def create_counted_table(scenario):
     )
 
 
+def create_differing_shares(scenario):
+    run_statements(
+        scenario,
+        "CREATE TABLE app.shares (id INT PRIMARY KEY, share DECIMAL(20, 15) AS (id / 3) STORED) "
+        "TABLESPACE innodb_system",
+        "SET div_precision_increment = 30; INSERT INTO app.shares (id) VALUES (1)",
+    )
+
+
 def wait_for_equal_numbers(scenario, expected_rows):
     status = scenario.wait_for_status(
         lambda status: (
@@ -127,19 +136,9 @@ def test_replica_with_an_unreported_numbering_is_not_elected(start_scenario):
         wait_for_equal_numbers(scenario, expected_rows)
 
 
-def test_switchover_compares_a_table_with_an_existing_dependent_column(start_scenario):
+def test_switchover_compares_a_table_with_a_dependent_column_that_no_status_has_named(start_scenario):
     with start_scenario(replicas=1, host_count=3, rate=20) as scenario:
-        run_statements(
-            scenario,
-            "CREATE TABLE app.shares (id INT PRIMARY KEY, share DECIMAL(20, 15) AS (id / 3) STORED) "
-            "TABLESPACE innodb_system",
-            "SET div_precision_increment = 30; INSERT INTO app.shares (id) VALUES (1)",
-        )
-        wait_until(
-            lambda: any("app.shares" in event.message for event in scenario.get_events("time_zone")),
-            "a warning",
-            TIMEOUT,
-        )
+        create_differing_shares(scenario)
         scenario.fleet.run_command("switchover", CLUSTER)
         status = scenario.wait_for_status(
             lambda status: status.state == "blocked" or status.primary != scenario.primary
@@ -150,3 +149,34 @@ def test_switchover_compares_a_table_with_an_existing_dependent_column(start_sce
         scenario.fleet.run_command("replace", CLUSTER, scenario.replicas[0])
         status = scenario.wait_for_status(lambda status: status.primary != scenario.primary)
         assert scenario.run_as_root(status.primary, "TABLE app.shares") == expected_rows
+
+
+def test_failover_reports_recomputed_values_and_keeps_the_former_primary(start_scenario):
+    with start_scenario(replicas=2, host_count=4, rate=20) as scenario:
+        create_differing_shares(scenario)
+        with scenario.inject(faults.Kill(f"host:{scenario.primary}")):
+            status = scenario.wait_for_status(lambda status: status.reason_code == "values_unconfirmed")
+            assert status.state == "blocked" and status.primary != scenario.primary
+            assert "app.shares" in scenario.wait_for_events("values_recomputed")[0].message
+        wait_until(
+            lambda: scenario.get_events("mark_diverged") or scenario.get_events("mark_errant"),
+            "the former primary's return",
+            TIMEOUT,
+        )
+        scenario.wait_for_status(lambda status: status.state == "blocked")
+        assert not scenario.get_events("delete_instance")
+        scenario.fleet.run_command("replace", CLUSTER, scenario.primary)
+        scenario.wait_until_ready()
+
+
+def test_conversion_of_a_dependent_column_rebuilds_a_replica_with_other_values(start_scenario):
+    with start_scenario(replicas=1, host_count=3, rate=20) as scenario:
+        create_differing_shares(scenario)
+        scenario.wait_for_events("time_zone")
+        run_statements(scenario, "ALTER TABLE app.shares MODIFY share DECIMAL(20, 15)")
+        assert "app.shares" in scenario.wait_for_events("mark_diverged")[0].message
+        status = scenario.wait_for_status(
+            lambda status: status.state == "ready" and scenario.get_events("stop_instance")
+        )
+        members = [item.name for item in status.instances if item.role]
+        assert len({scenario.run_as_root(name, "TABLE app.shares") for name in members}) == 1

@@ -347,6 +347,9 @@ class Engine(ABC):
     def declare_settings(self, settings: EngineSettings) -> None:  # noqa: B027
         """Name the settings of the next start. The status lists those that are not in effect."""
 
+    def request_table_scan(self, number: int) -> None:  # noqa: B027
+        """If `number` is new, list the nondeterministic tables anew. The status then has that number."""
+
     def declare_secrets(self, secrets: tuple[str, ...]) -> None:  # noqa: B027
         """Replace `cluster_secret`. The driver uses the first of `secrets`, and accepts all."""
 

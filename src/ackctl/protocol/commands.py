@@ -159,6 +159,12 @@ def request_replacement(
         require_managed(record)
         record = record_updates.update_instance(record, instance, is_loss_accepted=True)
         return start_generation(record, record.spec)
+    if holder and holder.has_unconfirmed_values and not (is_drain or holder.has_disputed_rows):
+        require_managed(record)
+        record = record_updates.update_instance(record, instance, is_difference_accepted=True)
+        record = start_generation(record, record.spec)
+        if holder.is_removed or holder.is_leaving:
+            return record
     replaced, request = (
         _get_instance(record, instance),
         RequestedReplacement(to_host, is_drain=is_drain, donor=donor),

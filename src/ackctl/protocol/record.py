@@ -214,6 +214,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
         return difference is not None and not (difference.is_outvoted or self.is_difference_accepted)
 
     @property
+    def has_unconfirmed_values(self) -> bool:
+        """No pending comparison can show that its `rows.recomputed_tables` equal the primary's."""
+        is_failed = self.defect or self.is_leaving or self.is_removed or self.unhealthy_since is not None
+        return self.rows.recomputed_tables is not None and bool(is_failed or not self.rows.suspicions)
+
+    @property
     def is_defective(self) -> bool:
         """It has a defect with which it must not attach."""
         return self.defect is not None and not self.defect.may_still_ack

@@ -19,6 +19,10 @@ def update_instance(record: ClusterRecord, name: str, **changes: Any) -> Cluster
     return replace(record, instances={**record.instances, name: replace(record.instances[name], **changes)})
 
 
+def update_rows(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
+    return update_instance(record, name, rows=replace(record.instances[name].rows, **changes))
+
+
 def clear_ack_failures(record: ClusterRecord, name: str) -> ClusterRecord:
     return update_instance(record, name, ack_failure_count=0, ack_failed_at=None)
 
@@ -53,6 +57,14 @@ def configure_member(record: ClusterRecord, name: str, now: float, **changes: An
     """`configure_instance` for an instance that may be the primary, whose barrier is then requested anew."""
     record = configure_instance(record, name, **changes)
     return configure_primary(record, now) if record.primary and record.primary.instance == name else record
+
+
+def request_table_scan(record: ClusterRecord) -> ClusterRecord:
+    if record.primary is None:
+        return record
+    # A recovery raises the epoch by more than the numbers that the previous epoch has used.
+    number = record.version.epoch + record.version.number
+    return configure_instance(record, record.primary.instance, table_scan_number=number)
 
 
 def fence_instance(record: ClusterRecord, name: str) -> ClusterRecord:

@@ -111,6 +111,23 @@ class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     suspect_sequence: int = 0
     departure_version: Version | None = None
     """The version from which its planned removal or demotion has needed comparisons."""
+    departure_tables: Tables | None = None
+    """The nondeterministic tables that are compared for that departure."""
+    has_requested_scan: bool = False
+    """The primary has been asked to list those tables anew for that departure."""
+    awaits_table_scan: bool = False
+    """It was the primary, and no successor has listed its nondeterministic tables since."""
+    recomputed_tables: Tables | None = None
+    """The tables of that list. Only this copy is known to have the values that clients were given."""
+
+    @property
+    def may_hold_original_values(self) -> bool:
+        return self.awaits_table_scan or self.recomputed_tables is not None
+
+    @property
+    def has_equal_recomputed_tables(self) -> bool:
+        tables = self.recomputed_tables
+        return tables is not None and any(includes_tables(match.tables, tables) for match in self.matches)
 
     @property
     def is_verified(self) -> bool:

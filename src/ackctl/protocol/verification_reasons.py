@@ -41,3 +41,22 @@ class CopiesDiffer(Reason, frozen=True):
     cluster: str
     instance: str
     detail: str
+
+
+class AwaitingTableScan(Reason, frozen=True):
+    message_template = "{instance} is scanning its tables for generated values that depend on the session"
+    instance: str
+
+
+class ValuesUnconfirmed(Reason, frozen=True):
+    message_template = (
+        "the generated values of {tables} can differ from those that the former primary {instance} "
+        "acknowledged, and that copy has not been found equal"
+    )
+    action_template = (
+        "let it rejoin and run `ackctl verify {cluster}`, or recover the values from that copy, and then "
+        "keep the primary's with `ackctl replace {cluster} {instance}`"
+    )
+    cluster: str
+    instance: str
+    tables: str

@@ -246,6 +246,7 @@ class IncarnationMonitor:
         if configuration is not self._applied_configuration:
             instance.engine.declare_settings(configuration.engine_settings)
             instance.declare_secrets()
+        instance.engine.request_table_scan(configuration.table_scan_number or 0)
         if reused_status := self._get_reusable_status(configuration):
             self._unresponsive_timer.cancel()
         status = await self._check_guarantee(reused_status or await self._read_status())
@@ -477,6 +478,7 @@ class IncarnationMonitor:
             clone_precondition_error=status.omitted_data_error
             or instance.engine.get_clone_precondition_error(),
             nondeterministic_tables=status.nondeterministic_tables,
+            table_scan_number=status.table_scan_number,
             may_omit_data=status.omitted_data_error is not None,
             warnings=(
                 *(item.message for item in status.warnings),

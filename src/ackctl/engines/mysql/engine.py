@@ -398,6 +398,7 @@ class MysqlEngine(Engine):
             commit_histogram=commit_reader.histogram,
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
             nondeterministic_tables=connection.maintenance.dependent_tables.tables,
+            table_scan_number=connection.maintenance.dependent_tables.completed_number,
             omitted_data_error=connection.maintenance.omitted_data.error,
         )
 
@@ -408,6 +409,9 @@ class MysqlEngine(Engine):
     def declare_settings(self, settings: EngineSettings) -> None:
         self._connection.maintenance.declare_settings(settings)
         self._declared_settings = settings
+
+    def request_table_scan(self, number: int) -> None:
+        self._connection.maintenance.request_table_scan(number)
 
     def declare_secrets(self, secrets: tuple[str, ...]) -> None:
         secret_file.declare_secrets(self.context, secrets)

@@ -4,9 +4,10 @@ from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.planner.surplus import choose_surplus_replica
 from ackctl.protocol.reasons import Blocked, Wait
 from ackctl.protocol.record import VOLUNTARY_CAUSES, InstanceRecord
-from ackctl.protocol.rows import CheckCause, RowCheck
+from ackctl.protocol.rows import CheckCause, RowCheck, includes_tables, merge_tables
+from ackctl.protocol.steps.recomputed_values import RequestTableScan, ResetTableScanRequest
 from ackctl.protocol.steps.verification import BeginDeparture, EndDeparture
-from ackctl.protocol.verification_reasons import AwaitingVerification, VerificationFailed
+from ackctl.protocol.verification_reasons import AwaitingTableScan, AwaitingVerification, VerificationFailed
 from ackctl.protocol.view import ClusterView
 
 MAX_COMPARED_LAG = 60.0
@@ -43,12 +44,20 @@ def plan_departures(view: ClusterView, primary: InstanceRecord, tables: frozense
     if record.switchover or _is_primary_replaced(view):
         departing.append(primary)
     for instance in view.instances:
-        if instance.rows.departure_version is None and instance in departing:
-            is_due = bool(tables) and (instance is primary or has_successors)
-            if is_due or (instance is primary and _is_primary_replaced(view)):
-                yield BeginDeparture(instance.name, frozenset() if record.is_verification_waived else tables)
-        elif instance.rows.departure_version is not None and instance not in departing:
-            yield EndDeparture(instance.name)
+        name, rows = instance.name, instance.rows
+        is_next = record.switchover is not None if instance is primary else instance in departing
+        is_due = instance in departing and (instance is primary or has_successors)
+        if rows.has_requested_scan and not is_next:
+            yield ResetTableScanRequest(name)
+        if is_next and is_due and not rows.has_requested_scan and view.has_table_scan(primary.name):
+            yield RequestTableScan(name)
+        is_checked = rows.departure_tables is not None and includes_tables(rows.departure_tables, tables)
+        if is_due and tables and not (is_checked or record.is_verification_waived):
+            yield BeginDeparture(name, merge_tables(tables, rows.departure_tables or tables))
+        if rows.departure_version is None and instance is primary and _is_primary_replaced(view):
+            yield BeginDeparture(name)
+        if rows.departure_version is not None and instance not in departing:
+            yield EndDeparture(name)
 
 
 def is_change_pending(view: ClusterView) -> bool:
@@ -129,6 +138,11 @@ def _explain_wait(view: ClusterView, operation: str, name: str, replicas: list[s
     return Wait(AwaitingVerification(operation, name, tuple(sorted(set(replicas)))))
 
 
+def _explain_pending_scan(view: ClusterView) -> Wait | None:
+    is_awaited = view.is_table_scan_pending() and not view.record.is_verification_waived
+    return Wait(AwaitingTableScan(view.primary.name)) if is_awaited and view.primary else None
+
+
 def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | Blocked | None:
     """Return None if rule 20 permits the detachment of `replica`."""
     if replica.has_disputed_rows:
@@ -145,7 +159,7 @@ def explain_removal_wait(view: ClusterView, replica: InstanceRecord) -> Wait | B
         if _lacks_verified_replicas(view, [replica]):
             names += [item.name for item in others if not item.rows.is_verified or item.unhealthy_since]
         names += [item.name for item in others if _runs_removal_check(item)]
-    return _explain_wait(view, "removal", replica.name, names)
+    return _explain_wait(view, "removal", replica.name, names) or _explain_pending_scan(view)
 
 
 def explain_switchover_wait(view: ClusterView, primary: InstanceRecord) -> Wait | Blocked | None:
@@ -155,4 +169,4 @@ def explain_switchover_wait(view: ClusterView, primary: InstanceRecord) -> Wait 
     if switchover is None or switchover.is_automatic:
         checks = get_departure_checks(view)
         names += [name for name, check in checks.items() if check.cause is CheckCause.SWITCHOVER]
-    return _explain_wait(view, "switchover", primary.name, names)
+    return _explain_wait(view, "switchover", primary.name, names) or _explain_pending_scan(view)

@@ -82,5 +82,9 @@ def plan_failover(view: ClusterView, primary: InstanceRecord, failover: Failover
     elif isinstance(decision, Promote) and primary.member == view.record.primary:
         decision = replace(decision, may_primary_serve=view.may_primary_serve())
     if isinstance(decision, Promote):
-        decision = replace(decision, has_final_log=has_final_log(view, decision.held_set))
+        decision = replace(
+            decision,
+            has_final_log=has_final_log(view, decision.held_set),
+            has_table_scan=view.has_table_scan(decision.member.instance),
+        )
     yield decision

@@ -19,6 +19,7 @@ from ackctl.protocol.planner import (
     failure_detection,
     isolation,
     preparation,
+    recomputed_values,
     removal,
     replication,
     restart,
@@ -206,6 +207,10 @@ PRIORITIES = (
         is_essential=True,
     ),
     Operation(
+        "a former primary's comparison must be due before its removal is planned",
+        lambda c: recomputed_values.plan_former_primaries(c.view),
+    ),
+    Operation(
         "only a later comparison counts for a switchover or a removal",
         lambda c: departures.plan_departures(c.view, c.primary, c.observation.nondeterministic_tables),
     ),
@@ -224,6 +229,10 @@ PRIORITIES = (
         "a deletion cannot be undone, so every blocker above must be known",
         lambda c: removal.plan_deletions(c.view, c.primary, c.resources),
         is_pausable=True,
+    ),
+    Operation(
+        "`replace` accepts lost commits before recomputed values, so they are reported in that order",
+        lambda c: recomputed_values.explain_former_primaries(c.view),
     ),
     Operation(
         "the primary's settings follow from all the steps above",

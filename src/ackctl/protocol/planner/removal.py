@@ -170,6 +170,9 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
             yield ForgetInstance(name)
         elif instance.configuration.lifecycle is Lifecycle.DELETED or name not in view.observations:
             continue
+        elif instance.rows.may_hold_original_values:
+            # `explain_former_primaries` gives the reason.
+            continue
         elif observation and view.is_starting(instance):
             # A clean shutdown of a large buffer pool takes minutes, and no resize needs its end.
             continue

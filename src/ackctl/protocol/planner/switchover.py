@@ -216,5 +216,5 @@ def _plan_handover(view: ClusterView, primary: InstanceRecord, target: InstanceR
     if role is None or primary_evidence is None or evidence is None or target.member is None:
         return Wait(AwaitingConfirmation((primary.name, target.name)))
     if primary_evidence.held_set | evidence.held_set <= evidence.applied_set:
-        return Promote(target.member, evidence.held_set)
+        return Promote(target.member, evidence.held_set, has_table_scan=view.has_table_scan(target.name))
     return Wait(CatchingUp((target.name,)))

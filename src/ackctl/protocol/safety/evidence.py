@@ -73,6 +73,16 @@ class ClusterEvidence:
             self.get_evidence(instance) if instance and instance.configuration.role == FENCED_ROLE else None
         )
 
+    def has_table_scan(self, name: str) -> bool:
+        observation = self.observations.get(name)
+        return observation is not None and observation.table_scan_number is not None
+
+    def is_table_scan_pending(self) -> bool:
+        """Return whether the primary's `nondeterministic_tables` may precede the last requested scan."""
+        if self.primary is None or not (number := self.primary.configuration.table_scan_number):
+            return False
+        return self.primary_observation is None or self.primary_observation.table_scan_number != number
+
     def get_activity(self, instance: InstanceRecord, kind: ActivityKind) -> Activity | None:
         observation = self.observations.get(instance.name)
         return observation.activities.get(kind) if observation else None

@@ -74,6 +74,13 @@ def _rebase_row_checks(record: ClusterRecord, primary_name: str) -> ClusterRecor
     return replace(record, verification_error=None)
 
 
+def _keep_former_primary(record: ClusterRecord, former_name: str, name: str) -> ClusterRecord:
+    """Rule 20: the new primary `name` may have computed other values than `former_name`."""
+    record = record_updates.update_rows(record, name, awaits_table_scan=False, recomputed_tables=None)
+    record = record_updates.update_rows(record, former_name, awaits_table_scan=True)
+    return record_updates.request_table_scan(record)
+
+
 class StartFailover(Step, frozen=True):
     cause: str
     is_primary_running: bool = False
@@ -167,6 +174,8 @@ class Promote(Step, frozen=True):
     unacknowledged_set: GtidSet = EMPTY_GTID_SET
     has_final_log: bool = False
     """In a failover: `held_set` has all that the old primary can have sent to a reader of its log."""
+    has_table_scan: bool = False
+    """The engine of `member` can have nondeterministic tables."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         before = record
@@ -222,6 +231,8 @@ class Promote(Step, frozen=True):
             record, primary=self.member, term=record.version, promoted_at=now, durability=durability
         )
         record = _rebase_row_checks(record, self.member.instance)
+        if self.has_table_scan and before.primary and before.primary.instance != self.member.instance:
+            record = _keep_former_primary(record, before.primary.instance, self.member.instance)
         record = _assign_primary_role(record, self.member.instance, now)
         return (
             record_updates.configure_primary(record, now, predecessor=predecessor) if predecessor else record

@@ -11,6 +11,7 @@ from ackctl.protocol.configuration import Peer, ReplicaRole, VerificationOrder, 
 from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.findings import SuspectTable
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.record_updates import update_rows
 from ackctl.protocol.rows import (
     ALL_TABLES,
     CheckCause,
@@ -26,17 +27,13 @@ from ackctl.protocol.rows import (
 from ackctl.protocol.steps.base import Step
 
 
-def _update_rows(record: ClusterRecord, name: str, **changes: Any) -> ClusterRecord:
-    return record_updates.update_instance(record, name, rows=replace(record.instances[name].rows, **changes))
-
-
 def _update_verification(record: ClusterRecord, **changes: Any) -> ClusterRecord:
     return replace(record, verification=record.verification and replace(record.verification, **changes))
 
 
 def _drop_checks(record: ClusterRecord, name: str, is_dropped: Callable[[RowCheck], bool]) -> ClusterRecord:
     checks = tuple(check for check in record.instances[name].rows.checks if not is_dropped(check))
-    return _update_rows(record, name, checks=checks)
+    return update_rows(record, name, checks=checks)
 
 
 def _withdraw_order(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
@@ -46,7 +43,7 @@ def _withdraw_order(record: ClusterRecord, name: str, now: float) -> ClusterReco
 
 
 def _end_comparison(record: ClusterRecord, name: str, now: float) -> ClusterRecord:
-    return _update_rows(_withdraw_order(record, name, now), name, comparison=None)
+    return update_rows(_withdraw_order(record, name, now), name, comparison=None)
 
 
 def _may_share_faults(record: ClusterRecord, name: str) -> bool:
@@ -71,7 +68,7 @@ class RecordSuspectTable(Step, frozen=True):
         return ALL_TABLES if self.suspect.table is None else frozenset({self.suspect.table})
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        record = _update_rows(record, self.instance, suspect_sequence=self.suspect.sequence)
+        record = update_rows(record, self.instance, suspect_sequence=self.suspect.sequence)
         check = RowCheck(CheckCause.SUSPECT, record.version, self.tables, "", self.suspect.blocks_promotion)
         if record.primary is None or record.primary.instance != self.instance:
             return record_updates.add_row_check(record, check, {self.instance})
@@ -92,13 +89,15 @@ class BeginDeparture(Step, frozen=True):
 
     is_reported: ClassVar[bool] = False
     instance: str
-    nondeterministic_tables: frozenset[str] = frozenset()
+    nondeterministic_tables: Tables | None = None
+    """The step is repeated if the primary names another one."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        if self.nondeterministic_tables:
-            check = RowCheck(CheckCause.NONDETERMINISM, record.version, self.nondeterministic_tables)
+        if (tables := self.nondeterministic_tables) is not None:
+            check = RowCheck(CheckCause.NONDETERMINISM, record.version, tables)
             record = record_updates.add_row_check(record, check)
-        return _update_rows(record, self.instance, departure_version=record.version)
+        version = record.instances[self.instance].rows.departure_version or record.version
+        return update_rows(record, self.instance, departure_version=version, departure_tables=tables)
 
     def describe(self) -> str:
         return f"rows are compared before {self.instance} gives up its role"
@@ -109,7 +108,7 @@ class EndDeparture(Step, frozen=True):
     instance: str
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
-        return _update_rows(record, self.instance, departure_version=None)
+        return update_rows(record, self.instance, departure_version=None, departure_tables=None)
 
     def describe(self) -> str:
         return f"{self.instance} keeps its role"
@@ -189,7 +188,7 @@ class CompareRows(Step, frozen=True):
             tables=tuple(sorted(self.check.tables)),
         )
         record = record_updates.configure_instance(record, self.instance, verification=order)
-        return _update_rows(record, self.instance, comparison=comparison)
+        return update_rows(record, self.instance, comparison=comparison)
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         version = record_updates.issue_version(record).version
@@ -247,11 +246,11 @@ class ConfirmRows(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         name, match = self.instance, self.comparison.match
         if not self.comparison.check.tables:
-            record = _update_rows(record, name, verified_at=now)
+            record = update_rows(record, name, verified_at=now)
         if match:
             rows = record.instances[name].rows
             full_matches = tuple(item for item in rows.matches if match.tables and not item.tables)
-            record = _update_rows(record, name, matches=(*full_matches, match))
+            record = update_rows(record, name, matches=(*full_matches, match))
             if rows.difference and not match.tables:
                 record = record_updates.clear_row_difference(record, name)
             for check in filter(match.satisfies, rows.checks):
@@ -263,7 +262,7 @@ class ConfirmRows(Step, frozen=True):
         copy = record.instances.get(check.source) if check.cause is CheckCause.DIFFERENCE else None
         if copy is None or copy.rows.difference is None or _may_share_faults(record, self.instance):
             return record
-        return _update_rows(record, copy.name, difference=replace(copy.rows.difference, is_outvoted=True))
+        return update_rows(record, copy.name, difference=replace(copy.rows.difference, is_outvoted=True))
 
     def describe(self) -> str:
         tables, references = self.comparison.check.tables, ", ".join(sorted(self.comparison.references))
@@ -296,7 +295,7 @@ class MarkDiverged(Step, frozen=True):
         )
         if is_own_suspect and (primary := record.primary_instance):
             difference = replace(difference, awaited_report=(primary.name, primary.rows.suspect_sequence))
-        return _update_rows(record, self.instance, difference=difference, matches=())
+        return update_rows(record, self.instance, difference=difference, matches=())
 
     def describe(self) -> str:
         return f"{self.instance} has diverged: {self.detail}"
@@ -331,7 +330,7 @@ class RecordRowDifference(Step, frozen=True):
             elif name not in reporters and CheckCause.NONDETERMINISM not in (item.cause for item in checks):
                 check = RowCheck(CheckCause.DIFFERENCE, record.version, self.tables, name)
                 record = record_updates.add_row_check(record, check)
-        record = _update_rows(record, name, difference=difference, checks=())
+        record = update_rows(record, name, difference=difference, checks=())
         if record.verification and record.verification.finished_at is None:
             differences = record.verification.differences | {name: self.detail}
             record = _update_verification(record, differences=differences)
@@ -349,7 +348,7 @@ class OutvoteReplica(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         difference = record.instances[self.instance].rows.difference
-        return _update_rows(
+        return update_rows(
             record, self.instance, difference=difference and replace(difference, is_outvoted=True)
         )
 
@@ -402,7 +401,7 @@ class FailVerification(Step, frozen=True):
 class SkipVerification(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         for name in record.instances:
-            record = _update_rows(record, name, checks=())
+            record = update_rows(record, name, checks=())
         return replace(record, verification_error=None)
 
     def describe(self) -> str:

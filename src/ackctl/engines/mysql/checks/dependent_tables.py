@@ -7,6 +7,12 @@ from ackctl.engines.mysql.checks.foreign_keys import MAX_NAMED_TABLE_COUNT
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.formats.session_dependence import find_dependent_parts
 from ackctl.engines.mysql.formats.table_definitions import build_definitions, list_definition_queries
+from ackctl.engines.suspect_file import SuspectFile
+
+_EXISTING_TABLES_QUERY = """
+    SELECT CONCAT(table_schema, '.', table_name) AS name FROM information_schema.tables HAVING name IN %s
+"""
+_CONVERSION_REASON = "it no longer depends on the session, but each server keeps the values that it computed"
 
 
 async def list_dependent_tables(session: Session) -> list[str]:
@@ -32,14 +38,25 @@ def describe_dependent_tables(names: Sequence[str]) -> str:
 
 
 class DependentTableScan:
-    def __init__(self) -> None:
+    def __init__(self, suspect_file: SuspectFile) -> None:
+        self._suspect_file = suspect_file
+        self.requested_number = 0
+        self.completed_number = 0
+        """`requested_number` at the start of the scan that has found `tables`."""
         self.tables: frozenset[str] = frozenset()
         """As of the last scan in which the server was writable."""
 
     async def list_warnings(self, serial_session: SerialSession) -> list[str]:
+        number = self.requested_number
         async with serial_session.acquire() as session:
             if await session.read_value("SELECT @@global.read_only"):
                 return []
             names = await list_dependent_tables(session)
-        self.tables = frozenset(names)
+            omitted_names = tuple(self.tables.difference(names))
+            rows = await session.execute(_EXISTING_TABLES_QUERY, omitted_names) if omitted_names else []
+        for row in rows:
+            await asyncio.to_thread(
+                self._suspect_file.add_suspect, row["name"], _CONVERSION_REASON, blocks_promotion=True
+            )
+        self.tables, self.completed_number = frozenset(names), number
         return [describe_dependent_tables(names)] if names else []

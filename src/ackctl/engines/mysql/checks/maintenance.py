@@ -87,7 +87,7 @@ class Maintenance:
         self._tasks: dict[str, PeriodicTask] = {}
         self._numbering_check: UnguardedNumberingCheck | None = None
         self._suspect_file = suspect_file
-        self.dependent_tables = DependentTableScan()
+        self.dependent_tables = DependentTableScan(suspect_file)
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
@@ -218,6 +218,12 @@ class Maintenance:
             self.events.request_start()
         if task := self._tasks.get("scheduled_event"):
             task.wake_up()
+
+    def request_table_scan(self, number: int) -> None:
+        if number != self.dependent_tables.requested_number:
+            self.dependent_tables.requested_number = number
+            if task := self._tasks.get("time_zone"):
+                task.wake_up()
 
     def declare_settings(self, settings: EngineSettings) -> None:
         if settings != self._settings_reader.settings:

@@ -153,6 +153,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "restarted_incarnation": STEP,  # Rule 16
         "disposition": STEP,  # Rule 17
         "verification": STEP,  # Rule 20
+        "table_scan_number": STEP,  # Rule 20
         "manifest": IMMUTABLE,
     },
     PrimaryRole: {

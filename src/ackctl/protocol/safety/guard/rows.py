@@ -1,6 +1,6 @@
 """Rule 20: no step claims equal rows without a comparison, uses a diverged copy, or gives up a needed one."""
 
-from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.configuration import Lifecycle, ReplicaRole
 from ackctl.protocol.record import VOLUNTARY_CAUSES, ClusterRecord, InstanceRecord
 from ackctl.protocol.rows import CheckCause, RowCheck, includes_tables
 from ackctl.protocol.safety.evidence import ClusterEvidence
@@ -17,6 +17,7 @@ def check_rows(view: ClusterEvidence, after: ClusterRecord) -> None:
             _check_claims(view, after, old, new)
             _check_difference(view, after, old, new)
         _check_use(before, after, old, new)
+        _check_former_primary(view, after, old, new)
         if new.is_leaving and not old.is_leaving:
             _check_removal(view, old)
     _check_switchover(view, after)
@@ -134,6 +135,24 @@ def _check_use(before: ClusterRecord, after: ClusterRecord, old: InstanceRecord,
             ),
             f"rule 20: {name} claims more about its rows than a clone of {donor.name} can",
         )
+
+
+def _check_former_primary(
+    view: ClusterEvidence, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    if not old.rows.may_hold_original_values or new is after.primary_instance:
+        return
+    require(
+        new.configuration.lifecycle is not Lifecycle.DELETED,
+        f"rule 20: {new.name} is deleted although its successor may have computed other values",
+    )
+    observation = view.get_live_observation(view.primary)
+    has_no_table = observation and not (observation.nondeterministic_tables or view.is_table_scan_pending())
+    is_resolved = old.is_difference_accepted or old.rows.has_equal_recomputed_tables
+    require(
+        new.rows.may_hold_original_values or (has_no_table if old.rows.awaits_table_scan else is_resolved),
+        f"rule 20: nothing shows that the primary has the generated values of {new.name}",
+    )
 
 
 def _check_removal(view: ClusterEvidence, instance: InstanceRecord) -> None:

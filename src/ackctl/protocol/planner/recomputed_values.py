@@ -1,0 +1,35 @@
+"""Rule 20: a former primary is kept until its successor's nondeterministic tables are known to equal its own.
+
+No comparison before a promotion suffices: a failover has none, and writes continue until a switchover's gate.
+"""
+
+from ackctl.protocol.planner.decisions import Decisions
+from ackctl.protocol.reasons import Blocked, Wait
+from ackctl.protocol.rows import describe_tables, merge_tables
+from ackctl.protocol.steps.recomputed_values import RecordRecomputedTables, ReleaseFormerPrimary
+from ackctl.protocol.verification_reasons import AwaitingTableScan, ValuesUnconfirmed
+from ackctl.protocol.view import ClusterView
+
+
+def plan_former_primaries(view: ClusterView) -> Decisions:
+    observation = view.primary_observation
+    for name, instance in view.record.instances.items():
+        if instance.rows.awaits_table_scan and observation and not view.is_table_scan_pending():
+            tables = observation.nondeterministic_tables
+            yield (
+                RecordRecomputedTables(name, merge_tables(tables, tables))
+                if tables
+                else ReleaseFormerPrimary(name)
+            )
+        elif instance.rows.recomputed_tables is not None and (
+            instance.is_difference_accepted or instance.rows.has_equal_recomputed_tables
+        ):
+            yield ReleaseFormerPrimary(name)
+
+
+def explain_former_primaries(view: ClusterView) -> Decisions:
+    for name, instance in view.record.instances.items():
+        if instance.rows.awaits_table_scan and view.primary:
+            yield Wait(AwaitingTableScan(view.primary.name))
+        elif (tables := instance.rows.recomputed_tables) is not None and instance.has_unconfirmed_values:
+            yield Blocked(ValuesUnconfirmed(view.record.name, name, describe_tables(tables)))
