@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.reasons import Blocked
@@ -127,3 +128,12 @@ def test_replacement_of_a_healthy_former_primary_does_not_waive_its_comparison()
     cluster.run_command(commands.request_switchover, "db-2", cluster.now)
     assert "begin_removal" not in get_kinds(cluster.run_command(commands.request_replacement, "db-1"))
     assert cluster.record.instances["db-1"].rows.recomputed_tables == TABLES
+
+
+def test_plan_assumes_that_a_requested_scan_ends():
+    cluster = ScannedCluster(replicas=3)
+    cluster.run_command(commands.request_switchover, "db-2", cluster.now)
+    observations = {"db": cluster.get_observations()}
+    cluster.declare(replicas=2)
+    (plan,) = preview_changes([cluster.record], observations, cluster.resources, cluster.now).clusters
+    assert "begin_removal" in [step.kind for step in plan.steps]

@@ -139,6 +139,7 @@ class ModeledAgents:
             settings=self._predict_settings(instance.name, incarnation),
             verification=self._observe_comparison(instance, now),
             nondeterministic_tables=observed.nondeterministic_tables if observed else frozenset(),
+            table_scan_number=configuration.table_scan_number or None,
             held_set=held_set,
             applied_set=held_set if now >= self._catch_up_times.get(instance.name, now) else EMPTY_GTID_SET,
         )
