@@ -70,6 +70,7 @@ REFUSALS = [
         "nothing shows that the primary has the generated values",
         [ReleaseFormerPrimary("db-2")],
         [set_rows("db-2", awaits_table_scan=True), record_updates.request_table_scan],
+        {"db-1": {"table_scan_number": 0}},
     ),
     Refusal("only a command waives", [set_record(is_verification_waived=True)]),
     Refusal("only a command gives up the rows", [set_instance("db-2", is_difference_accepted=True)]),

@@ -7,6 +7,7 @@ from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.reasons import Blocked
+from ackctl.protocol.recovery.rows import restore_rows, summarize_rows
 from ackctl.protocol.steps.verification import CompareRows
 from ackctl.protocol.verification import VerificationState
 from tests.protocol.test_verification import ComparedCluster
@@ -137,3 +138,22 @@ def test_plan_assumes_that_a_requested_scan_ends():
     cluster.declare(replicas=2)
     (plan,) = preview_changes([cluster.record], observations, cluster.resources, cluster.now).clusters
     assert "begin_removal" in [step.kind for step in plan.steps]
+
+
+def test_table_that_was_converted_just_before_a_failover_is_reported():
+    cluster = ScannedCluster()
+    cluster.scans["db-1"] = 0, TABLES
+    cluster.run_for(1)
+    assert "values_recomputed" in cluster.fail_primary()
+    assert cluster.record.instances["db-1"].rows.recomputed_tables == TABLES
+
+
+def test_former_primary_is_still_kept_after_a_loss_of_the_store():
+    cluster = ScannedCluster()
+    cluster.tables = TABLES
+    cluster.fail_primary()
+    instance = cluster.record.instances["db-1"]
+    restored = restore_rows(instance, summarize_rows(instance.rows))
+    cluster.record = replace(cluster.record, instances=cluster.record.instances | {"db-1": restored})
+    assert "delete_instance" not in cluster.restore_errant_primary()
+    assert cluster.outcome.reason.code == "values_unconfirmed"

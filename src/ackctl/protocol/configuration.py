@@ -198,6 +198,7 @@ class ManifestRows(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     is_suspect: bool = False
     blocks_promotion: bool = False
     suspect_sequence: int = 0
+    may_hold_original_values: bool = False
 
 
 class ManifestMember(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -115,10 +115,12 @@ class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     """The nondeterministic tables that are compared for that departure."""
     has_requested_scan: bool = False
     """The primary has been asked to list those tables anew for that departure."""
+    listed_tables: Tables | None = None
+    """Those that it last listed as the primary. A successor's list lacks one that was converted since."""
     awaits_table_scan: bool = False
     """It was the primary, and no successor has listed its nondeterministic tables since."""
     recomputed_tables: Tables | None = None
-    """The tables of that list. Only this copy is known to have the values that clients were given."""
+    """The tables of both lists. Only this copy is known to have the values that clients were given."""
 
     @property
     def may_hold_original_values(self) -> bool:

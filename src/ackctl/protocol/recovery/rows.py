@@ -18,6 +18,7 @@ def summarize_rows(rows: RowState) -> ManifestRows | UnsetType:
         is_suspect=bool(rows.suspicions),
         blocks_promotion=rows.blocks_promotion,
         suspect_sequence=rows.suspect_sequence,
+        may_hold_original_values=rows.may_hold_original_values,
     )
     return UNSET if summary == ManifestRows() else summary
 
@@ -29,7 +30,10 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
         return replace(instance, rows=rows)
     is_cloned = rows.is_cloned or summary.is_unverified
     rows = RowState(
-        is_cloned=is_cloned, ancestors=summary.ancestors, suspect_sequence=summary.suspect_sequence
+        is_cloned=is_cloned,
+        ancestors=summary.ancestors,
+        suspect_sequence=summary.suspect_sequence,
+        awaits_table_scan=summary.may_hold_original_values,
     )
     if summary.is_suspect or summary.is_diverged:
         check = RowCheck(CheckCause.SUSPECT, INITIAL_VERSION, blocks_promotion=summary.blocks_promotion)

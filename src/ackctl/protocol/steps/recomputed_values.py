@@ -33,6 +33,18 @@ class ResetTableScanRequest(Step, frozen=True):
         return f"the next departure of {self.instance} needs another scan of the definitions"
 
 
+class RecordListedTables(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+    instance: str
+    tables: Tables | None
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.update_rows(record, self.instance, listed_tables=self.tables)
+
+    def describe(self) -> str:
+        return f"the nondeterministic tables of {self.instance} have changed"
+
+
 class RecordRecomputedTables(Step, frozen=True):
     """Keep the former primary `instance` until `tables` are found equal to the primary's."""
 
@@ -47,7 +59,7 @@ class RecordRecomputedTables(Step, frozen=True):
         check = RowCheck(CheckCause.NONDETERMINISM, record.version, self.tables)
         record = record_updates.add_row_check(record, check, {self.instance})
         return record_updates.update_rows(
-            record, self.instance, awaits_table_scan=False, recomputed_tables=self.tables
+            record, self.instance, listed_tables=None, awaits_table_scan=False, recomputed_tables=self.tables
         )
 
     def describe(self) -> str:
