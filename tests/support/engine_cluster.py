@@ -38,6 +38,22 @@ GRANT ALL ON app.* TO app;
 """
 
 
+@contextlib.asynccontextmanager
+async def open_app_session(host: str, port: int) -> AsyncIterator[Session]:
+    connection = asyncmy.Connection(
+        host=host,
+        port=port,
+        user="app",
+        password=APP_PASSWORD,
+        database="app",
+        autocommit=True,
+        allow_public_key_retrieval=True,
+    )
+    with contextlib.closing(connection):
+        await connection.connect()
+        yield Session(connection)
+
+
 async def wait_until(read_value: Callable[[], Awaitable], predicate: Callable[..., object] = bool):
     value = None
     try:
@@ -213,20 +229,8 @@ class MysqlInstance(EngineInstance):
     engine_class = MysqlEngine
     pid_file_name = "mysqld.pid"
 
-    @contextlib.asynccontextmanager
-    async def open_app_session(self) -> AsyncIterator[Session]:
-        connection = asyncmy.Connection(
-            host="127.0.0.1",
-            port=self.context.port,
-            user="app",
-            password=APP_PASSWORD,
-            database="app",
-            autocommit=True,
-            allow_public_key_retrieval=True,
-        )
-        with contextlib.closing(connection):
-            await connection.connect()
-            yield Session(connection)
+    def open_app_session(self) -> contextlib.AbstractAsyncContextManager[Session]:
+        return open_app_session("127.0.0.1", self.context.port)
 
     @contextlib.asynccontextmanager
     async def open_root_session(self) -> AsyncIterator[Session]:

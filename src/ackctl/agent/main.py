@@ -11,6 +11,7 @@ import uvloop
 from ackctl.agent.http.server import serve_host
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.supervision.host import open_host
+from ackctl.agent.supervision.loop_watchdog import LoopWatchdog
 from ackctl.transport.logs import configure_logging
 from ackctl.transport.settings import load_settings
 
@@ -45,7 +46,11 @@ async def _serve_until_signal(settings: AgentSettings) -> None:
     is_signalled = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, is_signalled.set)
-    async with open_host(settings) as host, serve_host(host) as address:
+    async with (
+        open_host(settings) as host,
+        LoopWatchdog(host.instances.values).watch_loop(),
+        serve_host(host) as address,
+    ):
         structlog.get_logger().info("agent_started", address=address, instance_count=len(host.instances))
         await is_signalled.wait()
 

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
+from ackctl.engines.fallback_control import FallbackControl
 from ackctl.engines.row_hasher import RowHasher
 from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.configuration import Configuration
@@ -215,6 +216,10 @@ class Engine(ABC):
         With `is_receiving`, return those that the running clone writes. This blocks on the disk.
         """
         return {}
+
+    def create_fallback_control(self) -> FallbackControl | None:
+        """Return None only if no client can connect. Any thread may call this, and it reads no file."""
+        return None
 
     def get_clone_endpoint(self) -> CloneEndpoint | None:
         """Return None only if a clone transfers no bytes, and so needs no relay."""

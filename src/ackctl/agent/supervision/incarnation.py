@@ -38,6 +38,7 @@ from ackctl.agent.supervision.clients import (
     get_branch_warnings,
     record_replica_commits,
 )
+from ackctl.agent.supervision.fallback import FallbackDrainTimer
 from ackctl.agent.supervision.roles import (
     DemotionBlockedError,
     apply_role,
@@ -97,6 +98,7 @@ class IncarnationMonitor:
         self._unresponsive_timer = UnresponsiveTimer(
             instance, lambda: (self._role, self._status, self._error)
         )
+        self._drain_timer = FallbackDrainTimer(instance, self._is_drain_required)
         self._repair = ReplicationRepair(instance)
         self._relay_log_repair = RelayLogRepair(instance)
         self._receiver_progress = ReceiverProgress()
@@ -130,6 +132,7 @@ class IncarnationMonitor:
             ):
                 try:
                     self._unresponsive_timer.start()
+                    self._drain_timer.start()
                     async with asyncio.timeout(OPERATION_TIMEOUT):
                         if not is_connected:
                             await self._connect()
@@ -154,6 +157,7 @@ class IncarnationMonitor:
                 self._flusher.start_flush()
                 await instance.wait_for_wakeup(timeout)
         finally:
+            self._drain_timer.cancel()
             self._unresponsive_timer.cancel()
             self._gate.stop_watchdog()
             self._gate.cancel_markers()
@@ -281,6 +285,7 @@ class IncarnationMonitor:
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )
+        self._drain_timer.cancel()
         if instance.engine.has_pending_passwords() and self._is_steady(configuration, status):
             await instance.engine.update_passwords()
             status = await self._read_status()
@@ -386,6 +391,14 @@ class IncarnationMonitor:
     def _is_source_leased(self) -> bool:
         host, cluster = self._instance.host, self._instance.cluster
         return self._grantor.is_source_leased(time.monotonic(), lambda: host.probe_controllers(cluster))
+
+    def _is_drain_required(self) -> bool:
+        """Return whether a replica must be drained whatever its status is."""
+        role = self._instance.state_file.current.configuration.role
+        is_ordered = isinstance(role, ReplicaRole) and (
+            not role.serving or self._replica_monitor.is_drained_for_lag(role)
+        )
+        return is_ordered or not self._is_source_leased()
 
     def _withdraw_confirmation(self) -> None:
         self._applied_configuration = None

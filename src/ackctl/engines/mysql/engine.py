@@ -5,7 +5,7 @@ import contextlib
 import shlex
 import signal
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -62,12 +62,14 @@ from ackctl.engines.mysql.formats import clone_files, keyring_file
 from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa, readers
 from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
+from ackctl.engines.mysql.primary.fallback_control import MysqlFallbackControl
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
 from ackctl.engines.mysql.replica.delay import DELAY_SETTING, remove_delay
 from ackctl.engines.mysql.replica.readers import ReaderDrain
 from ackctl.engines.mysql.server import initialization, log_directories
 from ackctl.engines.mysql.server.dump_threads import ReplicaThreadCache
+from ackctl.engines.mysql.server.guard_monitor import is_server_stopped
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.read_only import remove_statement_channel
 from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
@@ -114,6 +116,8 @@ class MysqlEngine(Engine):
         self._current_connection: _Connection | None = None
         self._declared_settings = context.settings
         self._declared_secrets: tuple[str, ...] | None = None
+        self._login_secrets: Sequence[str] = ()
+        """For a login while the volume of the file of secrets hangs."""
         self._prepared_users: set[str] = set()
         self._kill_cause: str | None = None
         self._batch_schedule = RetrySchedule()
@@ -211,6 +215,7 @@ class MysqlEngine(Engine):
         if self.get_process_state() in (ProcessState.EXITED, ProcessState.SHUT_DOWN):
             raise EngineError(f"mysqld is not running: {self._process.read_errors()}")
         files.link_imported_socket(self.context)
+        self._login_secrets = secret_file.read_secrets(self.context).list_candidates()
         connector = Connector(self.context)
 
         async def open_serial_session() -> SerialSession:
@@ -416,6 +421,7 @@ class MysqlEngine(Engine):
     def declare_secrets(self, secrets: tuple[str, ...]) -> None:
         secret_file.declare_secrets(self.context, secrets)
         self._process.guard_monitor.update_passwords()
+        self._login_secrets = secret_file.read_secrets(self.context).list_candidates()
         self._declared_secrets = secrets
 
     def has_pending_passwords(self) -> bool:
@@ -457,6 +463,13 @@ class MysqlEngine(Engine):
     def _kill_server(self, cause: str) -> None:
         self._kill_cause = cause
         self._process.send_signal(signal.SIGKILL)
+
+    def create_fallback_control(self) -> MysqlFallbackControl:
+        def kill_running_server(cause: str) -> None:
+            if not is_server_stopped(self.find_process()):
+                self._kill_server(cause)
+
+        return MysqlFallbackControl(self.context, self._login_secrets, kill_running_server)
 
     def pop_kill_cause(self) -> str | None:
         cause, self._kill_cause = self._kill_cause, None

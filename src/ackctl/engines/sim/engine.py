@@ -29,6 +29,7 @@ from ackctl.engines.process_work import ProcessWorkMeter
 from ackctl.engines.row_hasher import RowHasher
 from ackctl.engines.sim import process as sim_process
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.engines.sim.fallback_control import SimFallbackControl
 from ackctl.engines.sim.hasher import SimRowHasher
 from ackctl.engines.sim.session import AdminSession
 from ackctl.protocol.gtid import GtidSet
@@ -237,6 +238,9 @@ class SimEngine(Engine):
 
     async def set_gate(self, *, is_open: bool) -> None:
         await self._call_method("set_gate", is_open=is_open)
+
+    def create_fallback_control(self) -> SimFallbackControl:
+        return SimFallbackControl(self.context, self._derive_admin_password(self.context.instance))
 
     async def close_remote_gate(
         self, instance: str, address: str, incarnation: str, *, is_replica: bool = False

@@ -14,9 +14,10 @@ _REPLY_DECODER = msgspec.json.Decoder(dict[str, Any])
 class AdminSession(asyncio.Protocol):
     """Concurrent calls on one connection, which never reconnects."""
 
-    def __init__(self, instance: str, password: str) -> None:
+    def __init__(self, instance: str, password: str, login_command: str = "AGENT") -> None:
+        """The login AGENT ends the previous session of that kind, and ADMIN ends none."""
         self._instance = instance
-        self._password = password
+        self._login = f"{login_command} {password}\r\n".encode()
         self._buffer = b""
         self._call_ids = itertools.count(1)
         self._replies: dict[int, asyncio.Future[dict[str, Any]]] = {}
@@ -25,7 +26,7 @@ class AdminSession(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.write(f"AGENT {self._password}\r\n".encode())
+        self._transport.write(self._login)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close_session()

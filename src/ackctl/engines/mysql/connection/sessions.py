@@ -8,7 +8,7 @@ import math
 import os
 import re
 import time
-from collections.abc import AsyncIterator, Collection, Iterator
+from collections.abc import AsyncIterator, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -298,15 +298,17 @@ class Session:
 class Connector:
     """Opens sessions, and refuses every run of the server other than the first one that it reached."""
 
-    def __init__(self, context: InstanceContext) -> None:
+    def __init__(self, context: InstanceContext, secrets: Sequence[str] = ()) -> None:
+        """Without `secrets`, each login reads them from their file."""
         self._context = context
+        self._secrets = secrets
         self._sessions: list[Session] = []
         self._is_closed = False
         self.server_uuid = ""
 
     async def _log_in(self, user: str) -> Session:
         """The account has the password of an earlier secret until the agent has updated it."""
-        for secret in read_secrets(self._context).list_candidates():
+        for secret in self._secrets or read_secrets(self._context).list_candidates():
             password = derive_password(self._context, user, secret)
             try:
                 return Session(await open_connection(self._context.runtime_directory, user, password))

@@ -38,7 +38,7 @@ class GuardReport(msgspec.Struct, frozen=True):
     """In the final report: the path of a relay log file, and the size that the server has written."""
 
 
-def _is_server_stopped(process: psutil.Process | None) -> bool:
+def is_server_stopped(process: psutil.Process | None) -> bool:
     with contextlib.suppress(psutil.Error):
         return process is None or process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
     return True
@@ -76,7 +76,7 @@ class GuardMonitor:
             probe, silent_count = asyncio.create_task(self._probe_guard()), 0
             try:
                 while not (await asyncio.wait([probe], timeout=PROBE_INTERVAL))[0]:
-                    silent_count = 0 if _is_server_stopped(self._find_server()) else silent_count + 1
+                    silent_count = 0 if is_server_stopped(self._find_server()) else silent_count + 1
                     if silent_count >= MAX_SILENT_INTERVAL_COUNT:
                         return f"its guard has not answered for {silent_count * PROBE_INTERVAL:g}s"
             finally:

@@ -29,16 +29,25 @@ MAX_ACK_AGE = 2.0
 """Four heartbeats. A dump thread that is blocked on the volume sends nothing, and so never retransmits."""
 
 _QUERY_TIMEOUT = 0.5
-_STATE_QUERY = """
-    SELECT @@global.offline_mode, @@global.gtid_executed, @@global.port,
-        IF(@@global.rpl_semi_sync_source_enabled AND NOT @@global.read_only,
-            @@global.rpl_semi_sync_source_wait_for_replica_count, 0),
-        (SELECT GROUP_CONCAT(SUBSTRING_INDEX(host, ':', -1)) FROM performance_schema.processlist
-            WHERE command = 'Binlog Dump GTID' AND user LIKE 'ackctl_replica_%' AND id IN (
-                SELECT processlist_id FROM performance_schema.threads
-                    JOIN performance_schema.user_variables_by_thread USING (thread_id)
-                WHERE variable_name = 'rpl_semi_sync_replica' AND variable_value != '0'))
+ACKER_COLUMNS = """
+    @@global.port,
+    IF(@@global.rpl_semi_sync_source_enabled AND NOT @@global.read_only,
+        @@global.rpl_semi_sync_source_wait_for_replica_count, 0),
+    (SELECT GROUP_CONCAT(SUBSTRING_INDEX(host, ':', -1)) FROM performance_schema.processlist
+        WHERE command = 'Binlog Dump GTID' AND user LIKE 'ackctl_replica_%' AND id IN (
+            SELECT processlist_id FROM performance_schema.threads
+                JOIN performance_schema.user_variables_by_thread USING (thread_id)
+            WHERE variable_name = 'rpl_semi_sync_replica' AND variable_value != '0'))
 """
+_STATE_QUERY = f"SELECT @@global.offline_mode, @@global.gtid_executed, {ACKER_COLUMNS}"
+
+
+def has_responsive_ackers(port: int, ack_count: int, acker_ports: str | None, max_ack_age: float) -> bool:
+    """The first three arguments are the values of `ACKER_COLUMNS`. `ack_count` is 0 except on a primary."""
+    if not ack_count:
+        return False
+    responsive_ports = set(map(str, list_responsive_peer_ports(port, max_ack_age)))
+    return len(responsive_ports.intersection((acker_ports or "").split(","))) >= ack_count
 
 
 class ServerState(NamedTuple):
@@ -144,14 +153,9 @@ class VolumeWatchdog:
         ((is_gate_closed, executed_set, port, ack_count, acker_ports),) = self._server.execute(
             _STATE_QUERY, timeout=_QUERY_TIMEOUT
         )
-
-        def has_ackers(max_ack_age: float) -> bool:
-            responsive_ports = set(map(str, list_responsive_peer_ports(port, max_ack_age)))
-            return bool(len(responsive_ports.intersection((acker_ports or "").split(","))) >= ack_count)
-
         return ServerState(
             bool(is_gate_closed),
             executed_set,
-            is_isolated=ack_count > 0 and not has_ackers(math.inf),
-            is_confirmed_primary=ack_count > 0 and has_ackers(MAX_ACK_AGE),
+            is_isolated=ack_count > 0 and not has_responsive_ackers(port, ack_count, acker_ports, math.inf),
+            is_confirmed_primary=has_responsive_ackers(port, ack_count, acker_ports, MAX_ACK_AGE),
         )
