@@ -1,9 +1,12 @@
 """root.cnf manages schemas, data and accounts, and can neither bypass the log nor gain that ability."""
 
 import asyncio
+from functools import partial
+from unittest import mock
 
 import pytest
 
+from ackctl.engines.mysql.accounts import administrator
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.sessions import (
     MySQLError,
@@ -109,6 +112,14 @@ async def list_account_warnings(instance):
     ]
 
 
+async def drop_look_alike(primary, replica):
+    """`ESCALATIONS` create it."""
+    assert await get_error_code(primary, "DROP USER ackctl_fence@''") is None
+    await replica.wait_until_applied(primary)
+    for instance in (primary, replica):
+        await wait_until(partial(list_account_warnings, instance), lambda warnings: not warnings)
+
+
 async def remove_restriction(instance):
     """Leave the engine disconnected, as between two releases of the agent."""
     await instance.engine.disconnect()
@@ -127,6 +138,7 @@ async def test_administrator_manages_the_cluster_and_cannot_bypass_the_log(serie
 
     codes = {statement: await get_error_code(primary, statement) for statement in BYPASSES + ESCALATIONS}
     assert {statement: code for statement, code in codes.items() if code not in DENIAL_CODES} == {}
+    await drop_look_alike(primary, replica)
     codes = {statement: await get_error_code(primary, statement) for statement in ADMINISTRATION}
     assert {statement: code for statement, code in codes.items() if code} == {}
     await replica.wait_until_applied(primary)
@@ -233,7 +245,7 @@ async def test_existing_servers_are_restricted_while_the_objects_of_root_run(ser
 
 
 @pytest.mark.parametrize("pattern", ["shop%", "shop\\_1", "shop__"])
-async def test_wildcard_grant_keeps_its_meaning_until_it_is_replaced(mysql_cluster, pattern):
+async def test_wildcard_grant_keeps_its_meaning_and_system_schemas_are_protected(mysql_cluster, pattern):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
     await remove_restriction(primary)
     await primary.execute_as_root(
@@ -241,16 +253,82 @@ async def test_wildcard_grant_keeps_its_meaning_until_it_is_replaced(mysql_clust
     )
     await primary.engine.connect()
 
-    (warning,) = await wait_until(lambda: list_account_warnings(primary))
-    assert f"app@% on {pattern}" in warning
-    assert await get_error_code(primary, "SET sql_log_bin = 0") == 1227
+    assert await get_error_code(primary, "DELETE FROM mysql.db WHERE FALSE") == 1142
     async with primary.open_app_session() as session:
         await session.execute("INSERT INTO shop_1.orders VALUES ()")
-        replacement = f"GRANT ALL ON shop_1.* TO app; REVOKE ALL ON `{pattern}`.* FROM app"
-        assert await get_error_code(primary, replacement) is None
-        await wait_until(lambda: list_account_warnings(primary), lambda warnings: not warnings)
-        await session.execute("INSERT INTO shop_1.orders VALUES ()")
-    assert await get_error_code(primary, "DELETE FROM mysql.db") == 1142
+    assert await list_account_warnings(primary) == []
+
+
+async def test_administrator_of_a_cluster_with_wildcard_grants_has_the_same_limits(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    for instance in (primary, replica):
+        await remove_restriction(instance)
+    await primary.execute_as_root(
+        f"GRANT ALL ON `tenant\\_%`.* TO app; CREATE DATABASE `日本`; {PRIVILEGED_ACCOUNTS}"
+    )
+    await wait_until(
+        lambda: replica.execute_as_root("SELECT 1 FROM mysql.role_edges WHERE to_user = 'operator'")
+    )
+    for instance in (replica, primary):
+        await instance.engine.connect()
+
+    patterns = ["%", "m%", "mysq_", "my_ql", "mysql%", "_____", "m\\ysql", "\\mysql", "mysql\\", "a%", "s_s"]
+    refused = BYPASSES + ESCALATIONS + [f"GRANT INSERT ON `{pattern}`.* TO app" for pattern in patterns]
+    codes = {statement: await get_error_code(primary, statement) for statement in refused}
+    assert {statement: code for statement, code in codes.items() if code not in DENIAL_CODES} == {}
+    await drop_look_alike(primary, replica)
+    names = ("m", "my_app", "mysql_2", "Main", "sys2", "performance", "données", "tenant_1")
+    permitted = [
+        *ADMINISTRATION[:9],
+        *ADMINISTRATION[11:],
+        *(f"CREATE DATABASE `{name}`; CREATE TABLE `{name}`.items (id SERIAL)" for name in names),
+        "CREATE TABLE `日本`.items (id SERIAL); GRANT ALL ON `my\\_app`.* TO app",
+        "GRANT ALL ON `shop%`.* TO app; GRANT SELECT, PROCESS, REPLICATION SLAVE ON *.* TO clerk",
+    ]
+    codes = {statement: await get_error_code(primary, statement) for statement in permitted}
+    assert {statement: code for statement, code in codes.items() if code} == {}
+    async with primary.open_app_session() as session:
+        await session.execute("INSERT INTO tenant_1.items VALUES (); DELETE FROM shop.orders")
+    await replica.wait_until_applied(primary)
+    await replica.restart_process()
+    await replica.detach()
+    await replica.promote(ack_count=None)
+    assert await get_error_code(replica, "DELETE FROM mysql.db WHERE FALSE") == 1142
+    assert await get_error_code(replica, "INSERT INTO `日本`.items VALUES ()") is None
+    assert await list_account_warnings(primary) == await list_account_warnings(replica) == []
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_upgrade_ends_only_the_earlier_sessions_of_root(mysql_cluster, monkeypatch, is_interrupted):
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    await remove_restriction(primary)
+    async with open_administrator_session(primary) as session, primary.open_app_session() as app_session:
+        await session.execute("SET sql_log_bin = 0")
+        if is_interrupted:
+            with monkeypatch.context() as patch:
+                patch.setattr(administrator, "end_pending_logins", mock.AsyncMock(side_effect=OSError))
+                await primary.engine.connect()
+                await primary.engine.disconnect()
+        await primary.engine.connect()
+        with pytest.raises(StatementError):
+            await session.execute("INSERT INTO app.items VALUES ('unlogged', '')")
+        assert await app_session.read_value("SELECT COUNT(*) FROM app.items") == 0
+
+
+async def test_look_alike_accounts_are_locked_until_they_are_dropped(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    accounts = "ackctl_admin, ackctl_fence@'', ackctl_replica_2@'10.%', ackctl_replica_9, ackctl_superuser"
+    assert await get_error_code(primary, f"CREATE USER {accounts}, ackctl_reports") is None
+    query = "SELECT COUNT(*) FROM mysql.user WHERE account_locked = 'Y' AND user REGEXP '^ackctl_(?!gate)'"
+    for instance in (primary, replica):
+        await wait_until(partial(instance.execute_as_root, query), lambda count: count == 5)
+        await wait_until(partial(list_account_warnings, instance), lambda warnings: len(warnings) == 4)
+    assert await get_error_code(primary, f"DROP USER {accounts}") is None
+    await replica.wait_until_applied(primary)
+    for instance in (primary, replica):
+        await wait_until(partial(list_account_warnings, instance), lambda warnings: not warnings)
 
 
 async def test_status_names_a_new_wildcard_grant_that_has_no_effect(mysql_cluster):

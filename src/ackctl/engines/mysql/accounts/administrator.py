@@ -12,7 +12,8 @@ from dataclasses import dataclass
 
 from ackctl.config.mysql_options import UNLIMITED_CONNECTIONS
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.accounts import password_rotation, procedures
+from ackctl.engines.mysql.accounts import password_rotation, procedures, schema_patterns
+from ackctl.engines.mysql.accounts.look_alikes import read_look_alikes
 from ackctl.engines.mysql.accounts.privileges import (
     BYPASS_PRIVILEGES,
     SCHEMA_WRITE_PRIVILEGES,
@@ -20,6 +21,7 @@ from ackctl.engines.mysql.accounts.privileges import (
     Grants,
     read_grants,
 )
+from ackctl.engines.mysql.clients.logins import end_pending_logins
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -36,6 +38,8 @@ CHECK_INTERVAL = 2.0
 RETRY_INTERVAL = 5.0
 LOCK_TIMEOUT = 1
 """Seconds for which an account statement may wait, as behind a global read lock. It delays role changes."""
+OUTDATED_SESSIONS_FILE_NAME = "outdated-sessions"
+"""Exists from before the revocation of a static privilege until the sessions that keep it have ended."""
 
 PERMITTED_DYNAMIC_PRIVILEGES = frozenset(
     {
@@ -74,17 +78,23 @@ _STATE_QUERIES = f"""
     SELECT user AS user, host AS host, HEX(authentication_string) AS hash FROM mysql.user
         WHERE (user, host) IN {tuple(map(tuple, (_ROOT, _DBA, _SUPERUSER, _GATE_ROLE)))};
     SELECT 1 FROM mysql.proxies_priv WHERE {_IS_ROOT} AND proxied_user = '' AND with_grant;
-    SELECT CONCAT(user, '@', host, ' on ', db) AS name FROM mysql.db WHERE NOT @@global.partial_revokes AND (
+    SELECT 1 FROM mysql.db WHERE NOT @@global.partial_revokes AND (
         INSTR(db, '%') OR INSTR(db, CHAR(92 USING utf8mb3)) OR EXISTS (
             SELECT 1 FROM information_schema.schemata
             WHERE schema_name COLLATE utf8mb3_bin LIKE db AND schema_name COLLATE utf8mb3_bin != db)
-        ) ORDER BY 1 LIMIT 3;
+        ) LIMIT 1;
     SELECT CONCAT(user, '@', host, ' on ', db) AS name FROM mysql.db WHERE @@global.partial_revokes
+        AND (user, host) NOT IN {tuple(map(tuple, (_ROOT, _DBA)))}
         AND (INSTR(db, '%') OR INSTR(db, CHAR(92 USING utf8mb3))) AND NOT EXISTS (
             SELECT 1 FROM information_schema.schemata WHERE schema_name COLLATE utf8mb3_bin = db
         ) ORDER BY 1 LIMIT 3
 """
-"""partial_revokes takes each name literally. The last two list the grants that it would and does affect."""
+"""partial_revokes takes each name literally. The last two find the grants that it would and does affect."""
+_SESSION_QUERY = """
+    SELECT processlist_id AS id FROM performance_schema.threads
+    WHERE processlist_user IN %s AND processlist_host = 'localhost' AND name != 'thread/sql/event_worker'
+"""
+"""The process list would also show an application's session as root while it runs a trigger of root."""
 
 _Statement = tuple[str, *tuple[object, ...]]
 
@@ -96,7 +106,10 @@ class _ServerState:
     """The existing accounts to restrict. The first is that of root.cnf."""
     has_gate_role: bool
     has_root_proxy_grant: bool
-    wildcard_grants: tuple[str, ...]
+    missing_patterns: dict[AccountName, frozenset[str]] | None
+    """By administrator. None unless wildcard grants, which include these, rule out partial_revokes."""
+    look_alikes: dict[AccountName, bool]
+    """Whether each is locked."""
     ineffective_grants: tuple[str, ...]
     missing_definitions: tuple[str, ...]
     accounts_with_foreign_password: tuple[AccountName, ...]
@@ -117,11 +130,14 @@ def _plan_restriction(state: _ServerState, account: AccountName) -> Iterator[_St
     surplus_privileges = (static_privileges & BYPASS_PRIVILEGES) | (
         dynamic_privileges - PERMITTED_DYNAMIC_PRIVILEGES - key_privileges
     )
+    if state.missing_patterns is not None:
+        yield from schema_patterns.plan_grants(account, state.missing_patterns[account])
+        surplus_privileges |= static_privileges & SCHEMA_WRITE_PRIVILEGES
     if surplus_privileges:
         yield f"REVOKE {', '.join(sorted(surplus_privileges))} ON *.* FROM %s@%s", *account
     if missing_privileges := key_privileges - dynamic_privileges:
         yield f"GRANT {', '.join(sorted(missing_privileges))} ON *.* TO %s@%s WITH GRANT OPTION", *account
-    for schema, privileges in () if state.wildcard_grants else REVOKED_PRIVILEGES_BY_SCHEMA.items():
+    for schema, privileges in REVOKED_PRIVILEGES_BY_SCHEMA.items() if state.missing_patterns is None else ():
         revoked_privileges = state.grants.revoked_privileges[account].get(schema, set())
         if names := sorted(static_privileges & privileges - revoked_privileges):
             # A server whose accounts have a partial revoke turns the variable on at each start.
@@ -129,7 +145,21 @@ def _plan_restriction(state: _ServerState, account: AccountName) -> Iterator[_St
             yield f"REVOKE {', '.join(names)} ON {schema}.* FROM %s@%s", *account
 
 
+def _has_static_surplus(state: _ServerState, account: AccountName) -> bool:
+    privileges, revoked_privileges = (
+        state.grants.static_privileges[account],
+        state.grants.revoked_privileges[account],
+    )
+    return bool(privileges & BYPASS_PRIVILEGES) or any(
+        privileges & names - revoked_privileges.get(schema, set())
+        for schema, names in REVOKED_PRIVILEGES_BY_SCHEMA.items()
+    )
+
+
 def _plan_changes(state: _ServerState) -> Iterator[_Statement]:
+    for account, is_locked in state.look_alikes.items():
+        if not is_locked:
+            yield "ALTER USER IF EXISTS %s@%s ACCOUNT LOCK", *account
     for account in state.administrators:
         yield from _plan_restriction(state, account)
     if state.has_root_proxy_grant and _ROOT in state.administrators:
@@ -146,16 +176,22 @@ def _plan_changes(state: _ServerState) -> Iterator[_Statement]:
 
 
 def _list_warnings(state: _ServerState) -> list[str]:
-    if state.wildcard_grants:
-        return [
-            "root.cnf can still change the grant tables, because partial_revokes would alter the wildcard "
-            f"grants of {', '.join(state.wildcard_grants)}; replace them with grants on exact schema names"
-        ]
     warnings = [
         f"{account.user}@{account.host} has {', '.join(sorted(privileges))} through a role or a grant on "
         "the schema mysql, so root.cnf can bypass the log; revoke that with superuser.cnf"
         for account in state.administrators
         if (privileges := state.grants.bypass_privileges[account])
+    ]
+    warnings += [
+        f"{account.user}@{account.host} has a user name of ackctl and can keep it from logging in, so it is "
+        "locked; run DROP USER IF EXISTS for it on the primary"
+        for account in state.look_alikes
+    ]
+    warnings += [
+        f"{account.user}@{account.host} can write to no schema, as after a manual partial_revokes = ON; "
+        f"run GRANT {', '.join(sorted(SCHEMA_WRITE_PRIVILEGES))} ON *.* for it with superuser.cnf"
+        for account in state.administrators
+        if state.missing_patterns is None and not state.grants.static_privileges[account]
     ]
     if state.ineffective_grants:
         warnings.append(
@@ -186,6 +222,7 @@ class AdministratorAccounts:
         self._is_derived_by_hash: dict[str, bool] = {}
         self._warnings: list[str] = []
         self._next_check_at = 0.0
+        self._outdated_sessions_path = context.runtime_directory / OUTDATED_SESSIONS_FILE_NAME
 
     async def reconcile_accounts(self, reader: SerialSession) -> list[str]:
         """Return the warnings. The session for role changes is taken only if an account must change."""
@@ -206,6 +243,10 @@ class AdministratorAccounts:
                 if await password_rotation.would_block_account_statement(session, self._context):
                     return ["the restriction of root.cnf waits for a backup or for the applier"]
                 state = await self._change_accounts(session, has_shared_keyring=has_shared_keyring)
+        if await asyncio.to_thread(self._outdated_sessions_path.exists):
+            async with reader.acquire() as session:
+                await _end_sessions(session, state.administrators)
+            await asyncio.to_thread(self._outdated_sessions_path.unlink)
         await self._write_login_files(state)
         return _list_warnings(state)
 
@@ -220,8 +261,10 @@ class AdministratorAccounts:
             # root loses no privilege before superuser.cnf works. A new account is not yet restricted.
             if _ROOT in state.administrators:
                 await self._write_login_files(state)
+            if any(_has_static_surplus(state, account) for account in state.administrators):
+                await asyncio.to_thread(self._outdated_sessions_path.touch)
             async with _open_writer(writer_session) as writer:
-                for statement in dict.fromkeys(_plan_changes(state)):
+                for statement in _plan_changes(state):
                     await writer.execute(*statement)
                 for account in state.accounts_with_foreign_password:
                     # An interrupted adoption is repeated with the login file of the released cluster.
@@ -254,13 +297,20 @@ class AdministratorAccounts:
         derived = {account for account in hashes if await self._is_derived(account.user, hashes[account])}
         # An adopted server's root, or one whose password an operator has changed, is not the agent's.
         administrators = [_ROOT] if _ROOT in derived else []
-        administrators += [_DBA] if grants.static_privileges[_DBA] else []
+        administrators += [_DBA] if grants.static_privileges[_DBA] or grants.dynamic_privileges[_DBA] else []
+        missing_patterns = {
+            account: await schema_patterns.list_missing_patterns(
+                session, account, REVOKED_PRIVILEGES_BY_SCHEMA
+            )
+            for account in (administrators if wildcard_grants else ())
+        }
         return _ServerState(
             grants=grants,
             administrators=tuple(administrators),
             has_gate_role=_GATE_ROLE in hashes,
             has_root_proxy_grant=bool(proxy_grants),
-            wildcard_grants=tuple(row["name"] for row in wildcard_grants),
+            missing_patterns=missing_patterns if wildcard_grants else None,
+            look_alikes=await read_look_alikes(session),
             ineffective_grants=tuple(row["name"] for row in ineffective_grants),
             missing_definitions=await procedures.list_missing_definitions(session),
             accounts_with_foreign_password=tuple(
@@ -275,6 +325,12 @@ class AdministratorAccounts:
                 password_rotation.is_derived_hash, self._context, user, stored_hash
             )
         return self._is_derived_by_hash[stored_hash]
+
+
+async def _end_sessions(session: Session, accounts: tuple[AccountName, ...]) -> None:
+    await end_pending_logins(session)
+    rows = await session.execute(_SESSION_QUERY, ("", *(account.user for account in accounts)))
+    await session.kill_threads({row["id"] for row in rows})
 
 
 @contextlib.asynccontextmanager

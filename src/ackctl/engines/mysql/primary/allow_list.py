@@ -1,21 +1,18 @@
 """The allow list: one account per replica, which exists only while that replica is allowed."""
 
-import asyncio
 from collections.abc import Collection, Set
 
 from ackctl.config.mysql_options import UNLIMITED_CONNECTIONS
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.accounts.password_rotation import add_second_password
 from ackctl.engines.mysql.clients.locks import list_backup_lock_holders
+from ackctl.engines.mysql.clients.logins import end_pending_logins
 from ackctl.engines.mysql.connection.credentials import IS_OWN_USER, IS_REPLICA_USER, derive_password
 from ackctl.engines.mysql.connection.password_hash import format_identification
-from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session
+from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
 from ackctl.engines.mysql.server.dump_threads import DumpThread, ReplicaThreadCache, read_replica_threads
 from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
-
-LOGIN_TIMEOUT = 0.5
-"""How long a login that began before an account was locked may take before it is killed."""
 
 UNLOCKED_USERS_QUERY = f"SELECT user AS user FROM mysql.user WHERE {IS_REPLICA_USER} AND account_locked = 'N'"
 """A start locks every replica account."""
@@ -94,17 +91,6 @@ async def _unlock_accounts(writer: StatementWriter, users: Collection[str]) -> N
     await writer.execute(f"ALTER USER {', '.join(['%s'] * len(users))} ACCOUNT UNLOCK", *users)
 
 
-async def _end_pending_logins(session: Session) -> None:
-    """A login copies its account before the handshake, so it can succeed after that account is locked."""
-    is_pending = "user = 'unauthenticated user'"
-    thread_ids = await session.list_threads(is_pending)
-    deadline = asyncio.get_running_loop().time() + LOGIN_TIMEOUT
-    while thread_ids and asyncio.get_running_loop().time() < deadline:
-        await asyncio.sleep(POLL_INTERVAL)
-        thread_ids &= await session.list_threads(is_pending)
-    await session.kill_threads(thread_ids)
-
-
 async def disconnect_other_replicas(
     session: Session, allowed_users: Collection[str], thread_cache: ReplicaThreadCache, server_pid: int | None
 ) -> None:
@@ -113,7 +99,7 @@ async def disconnect_other_replicas(
     if foreign_ackers and not await session.read_value("SELECT @@global.read_only"):
         # A receiver reconnects at once, and a session keeps the privileges that it had at its login.
         await _revoke_log_access(session, {thread.user for thread in foreign_ackers.values()})
-    await _end_pending_logins(session)
+    await end_pending_logins(session)
     denied_ids = await session.list_threads(f"{IS_REPLICA_USER} AND user NOT IN %s", ("", *allowed_users))
     await disconnect_sessions(session, denied_ids | foreign_ackers.keys(), server_pid)
     thread_cache.retained_ackers.clear()

@@ -17,12 +17,17 @@ FENCE_USER = "ackctl_fence"
 
 async def ensure_fence_account(session: Session, context: InstanceContext) -> None:
     """Do nothing on a read-only server or during a backup. `session` must not log its statements."""
-    query = "SELECT @@global.super_read_only OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s)"
+    query = """
+        SELECT @@global.super_read_only
+            OR EXISTS (SELECT 1 FROM mysql.global_grants WHERE user = %s AND priv = 'CONNECTION_ADMIN')
+    """
     if await session.read_value(query, FENCE_USER) or await list_backup_lock_holders(session):
         return
     identification = format_identification(derive_password(context, FENCE_USER))
+    # root.cnf may have created an account with that name and its own password.
     await session.execute(
-        f"CREATE USER IF NOT EXISTS {FENCE_USER} {identification} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
+        f"DROP USER IF EXISTS {FENCE_USER}; "
+        f"CREATE USER {FENCE_USER} {identification} REQUIRE SSL {UNLIMITED_CONNECTIONS} "
         "PASSWORD EXPIRE NEVER; "
         f"GRANT SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN, SYSTEM_USER ON *.* TO {FENCE_USER}"
     )
