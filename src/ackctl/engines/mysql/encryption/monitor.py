@@ -31,6 +31,14 @@ _CLEAR_TABLESPACE_QUERY = f"""
         WHERE NOT CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG} AND path LIKE '%.ibd'
         AND name NOT IN ('ackctl/markers', 'sys/sys_config') ORDER BY name
 """
+_LACKS_MASTER_KEY_QUERY = f"""
+    SELECT NOT EXISTS (
+        SELECT 1 FROM performance_schema.keyring_keys WHERE INSTR(key_id, CONCAT('INNODBKey-', @@server_uuid))
+    ) AND NOT EXISTS (
+        SELECT 1 FROM information_schema.innodb_tablespaces_brief
+        WHERE CAST(flag AS UNSIGNED) & {ENCRYPTION_FLAG}
+    )
+"""
 _LISTED_KEY_ID_LENGTH = 64
 """performance_schema truncates a longer ID."""
 
@@ -46,6 +54,7 @@ class KeyringMonitor:
         self._context = context
         self._session = session
         self._is_inspected = False
+        self._has_master_key = False
         self._server_path: Path | None = None
         self._saved_identity: tuple[int, int] | None = None
         self._next_scan_at = 0.0
@@ -54,6 +63,8 @@ class KeyringMonitor:
     async def save_keys(self, control: SerialSession) -> list[str]:
         if not self._is_inspected:
             await self._inspect_component()
+        if self.uses_installed_keyring and not self._has_master_key:
+            await self._ensure_master_key(control)
         if (path := self._server_path) is None or (identity := _read_identity(path)) == self._saved_identity:
             return []
         if unsaved_keys := await self._find_unsaved_keys(path):
@@ -75,6 +86,19 @@ class KeyringMonitor:
         await asyncio.to_thread(keyring_file.save_copy, self._context.keyring_path)
         self._saved_identity = identity
         return []
+
+    async def _ensure_master_key(self, control: SerialSession) -> None:
+        """The first use of encryption would create it, and another server could erase it from the file.
+
+        Until that use no data needs the key, so its loss is harmless, and `save_keys` can repeat the write.
+        """
+        assert self._server_path
+        async with self._session.acquire() as session:
+            lacks_master_key = await session.read_value(_LACKS_MASTER_KEY_QUERY)
+        if lacks_master_key:
+            async with control.acquire() as session:
+                await _rewrite_keyring(session, self._server_path)
+        self._has_master_key = True
 
     async def has_shared_keyring(self) -> bool:
         if not self._is_inspected:
