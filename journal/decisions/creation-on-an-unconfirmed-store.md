@@ -11,16 +11,17 @@ so only an operator can tell them apart.
 | A flag of `apply` | It would stay in the pipeline that also runs after the loss. |
 | Confirm the list of hosts once for each store | Chosen, with the existing `adopt '*' --create`. |
 
-The mark is a field of each host, `unconfirmed_after`. It is therefore stored in the transaction that registers the host, and the hosts of
+The mark is a field of each host, `is_unconfirmed`. It is therefore stored in the transaction that registers the host, and the hosts of
 earlier formats count as confirmed. A host that joins an unconfirmed list inherits the mark.
 
-A restore marks every host. A fleet file with all hosts and clusters of the backup clears that mark, because such a file also has the
-clusters that are newer than the backup, and those stay unconfirmed. That inference is wrong for a second file that is newer than the backup, has
-only newer hosts, and omits all of them. A lost store has no backup to compare with, so no file confirms it.
+A restore marks every host too. At first, a fleet file with all hosts and clusters of the backup cleared that mark, on the guess that such a file also has the
+newer clusters. It need not: a cluster in a second file, created after the backup on hosts that were registered after it, was then created again without a confirmation.
+Nothing in a backup bounds what happened later, so that inference is removed, and a restored store is treated as a lost one. An expiry of the mark
+would fail in the same way for a file that is rarely applied. `test_file_with_every_cluster_of_the_backup_does_not_confirm_a_restored_store` has the case.
 
 The first confirmation went through the recovery, which numbered the instances of a new fleet from 1001. It now only changes the mode.
 
-The cost is one more command at the first installation. Scripts that `apply` to an empty store need it too.
+The cost is one more command at the first installation and after a recovery. Scripts that `apply` to an empty store need it too.
 
 ## K before the recovery
 

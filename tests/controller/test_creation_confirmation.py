@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from ackctl.api import types as api
 from ackctl.controller.state.backup import back_up_store, restore_store
 from tests.controller.test_restore import get_config_path, get_names, kill_controllers
@@ -51,22 +49,30 @@ def test_empty_store_creates_clusters_only_after_one_confirmation(start_fleet):
     fleet.wait_until_ready()
 
 
-@pytest.mark.parametrize("is_file_complete", [False, True])
-def test_restored_store_is_confirmed_only_by_a_file_of_the_whole_fleet(
-    start_fleet, tmp_path, is_file_complete
-):
-    fleet = start_fleet(format_fleet_file("pay", "orders", replicas=1), host_count=3)
-    spec, host_specs = fleet.get_status("pay").spec, fleet.layout.get_host_specs()
+def test_file_with_every_cluster_of_the_backup_does_not_confirm_a_restored_store(start_fleet, tmp_path):
+    fleet = start_fleet(format_fleet_file("pay", replicas=1), host_count=4)
+    status, host_specs = fleet.get_status("pay"), fleet.layout.get_host_specs()
+    old_hosts = {instance.host: host_specs[instance.host] for instance in status.instances}
+    new_host_names = host_specs.keys() - old_hosts.keys()
+    fleet.run_command("cordon", *host_specs)
+    fleet.run_command("retire", *new_host_names)
     back_up_store(get_config_path(fleet), tmp_path / "backup")
+    apply_clusters(fleet, status.spec, "orders", hosts={name: host_specs[name] for name in new_host_names})
+    fleet.wait_until_ready()
+    instance_names = get_names(fleet.get_status("orders"))
     kill_controllers(fleet)
     restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
     fleet.start_process("controller-1")
 
-    for names in [("pay", "orders")] if is_file_complete else [("pay",), ("orders",)]:
-        apply_clusters(fleet, spec, *names, hosts=host_specs)
+    apply_clusters(fleet, status.spec, "pay", hosts=old_hosts)
     fleet.run_command("adopt", "*", "--wait")
-    apply_clusters(fleet, spec, "new")
-    if is_file_complete:
-        fleet.wait_until_ready("new")
-    else:
-        assert_unconfirmed(fleet, "new")
+    fleet.run_command("uncordon", *old_hosts)
+    apply_clusters(fleet, status.spec, "orders")
+    assert_unconfirmed(fleet, "orders")
+    assert "ackctl adopt '*' --create" in fleet.get_status("orders").next_action
+
+    apply_clusters(fleet, status.spec, "orders", hosts=host_specs)
+    fleet.run_command("adopt", "*", "--create", "--wait")
+    assert get_names(fleet.get_status("orders")) == instance_names
+    apply_clusters(fleet, status.spec, "new")
+    fleet.wait_until_ready("new")

@@ -101,5 +101,8 @@ def restore_backup(backup_file: Path, config: Path, overwrites: bool) -> None:
     with _report_store_errors():
         cluster_count = restore_store(config, backup_file, overwrites=overwrites)
     click.echo(f"restored {render.format_count(cluster_count, 'cluster')}")
+    click.echo(
+        "new clusters stay blocked until you confirm the list of hosts with: ackctl adopt '*' --create"
+    )
     command = "adopt '*' --wait" if cluster_count else "status"
     click.echo(f"start the controllers, apply the current fleet file, then run: ackctl {command}")

@@ -61,7 +61,7 @@ class FleetInventory:
             for entry in answers[host].entries:
                 self._entries[entry.configuration.cluster].setdefault(host, []).append(entry)
         self.cluster_names = set(self._entries)
-        self._may_lack_hosts = bool(hosts) and all(host.unconfirmed_after for host in hosts.values())
+        self._may_lack_hosts = bool(hosts) and all(host.is_unconfirmed for host in hosts.values())
         self._is_store_incomplete = False
 
     def compare_with_store(self, clusters: Mapping[str, StoredCluster]) -> None:

@@ -121,7 +121,7 @@ def _create_restored_put(key: str, content: bytes) -> Put:
         value = replace(value, rollout=value.rollout.halt_after_restore())
     if isinstance(value, schema.StoredHost):
         # An operator may have withdrawn the drain after the backup. The cordon removes nothing.
-        value = replace(value, is_draining=False, unconfirmed_after=value.unconfirmed_after or "restore")
+        value = replace(value, is_draining=False, is_unconfirmed=True)
     if not isinstance(value, schema.StoredCluster):
         return schema.create_put(key, value)
     record = value.record

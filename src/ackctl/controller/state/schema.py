@@ -140,8 +140,8 @@ class StoredHost(StoredValue, frozen=True, kw_only=True):
     is_draining: bool = False
     has_failed_before_drain: bool | msgspec.UnsetType = msgspec.UNSET
     """Its agent did not answer at the `drain`, so the host still counts toward a mass failure."""
-    unconfirmed_after: Literal["empty_store", "restore"] | msgspec.UnsetType = msgspec.UNSET
-    """Rule R2. While every host has a value, the store may lack hosts, so a creation needs a confirmation."""
+    is_unconfirmed: bool | msgspec.UnsetType = msgspec.UNSET
+    """Rule R2. While every host has it, the store may lack hosts, so a creation needs a confirmation."""
     agent_id: str | None = None
     """The agent that last answered at the address. No other host name may use it.
 

@@ -19,7 +19,7 @@ from ackctl.controller.http.commands.common import (
     find_instances,
     format_assignments,
 )
-from ackctl.controller.http.commands.host_confirmation import confirm_host, create_host, lists_restored_fleet
+from ackctl.controller.http.commands.host_confirmation import create_host
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredLimits
@@ -95,7 +95,6 @@ def _create_edits(
     context: CommandContext, request: api.ApplyRequest, inventory: FleetInventory
 ) -> list[Edit]:
     cache = context.cache
-    is_complete_after_restore = lists_restored_fleet(cache, request)
     # The orphan scan checks the hosts that hold an instance of a stored cluster.
     checked_hosts = set(inventory.answering_hosts) - {
         instance.placement.host
@@ -131,8 +130,6 @@ def _create_edits(
         agent_id = host.agent_id if host.spec.address == spec.address else None
         if agent_id is None and name in checked_hosts:
             agent_id = inventory.agent_ids[name]
-        if is_complete_after_restore:
-            host = confirm_host(host)
         return replace(host, spec=spec, agent_id=agent_id), NewEvent("apply", message, {"host": name})
 
     edits = [
