@@ -349,6 +349,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 
 - [A brief `read_only = ON` stopped the events without a warning](bugs/scheduled-events/brief-read-only-stops-events.md)
 - [An event ran twice, or only half](bugs/scheduled-events/events-at-a-change-of-the-primary.md). **Partly superseded** by [missed-event-runs](decisions/missed-event-runs.md).
+- [The recorded progress hid missed runs](bugs/scheduled-events/progress-hides-missed-runs.md)
 - [A postponed switchover skipped events](bugs/scheduled-events/postponed-switchover-skips-events.md)
 - [A switchover skipped a recurring event](bugs/scheduled-events/switchover-skips-a-recurring-event.md). **Partly superseded** by [missed-event-runs](decisions/missed-event-runs.md).
 

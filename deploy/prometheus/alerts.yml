@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} has refused writes; run: ackctl events {{ $labels.cluster }}"
 
+      - alert: AckctlScheduledEventMissed
+        expr: time() - max by (cluster) (ackctl_cluster_last_scheduled_event_timestamp_seconds > 0) < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: "A scheduled event of {{ $labels.cluster }} may not have run; run: ackctl events {{ $labels.cluster }}"
+
       - alert: AckctlClusterBlocked
         expr: max by (cluster) (ackctl_cluster_state{state="blocked"}) == 1
         for: 1m

@@ -271,6 +271,7 @@ tests:
       - { series: 'ackctl_cluster_last_exposure_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
       - { series: 'ackctl_cluster_last_data_loss_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
       - { series: 'ackctl_cluster_last_failover_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
+      - { series: 'ackctl_cluster_last_scheduled_event_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
       - { series: 'ackctl_cluster_last_gate_closure_timestamp_seconds{cluster="a"}', values: "0 0 90x70" }
     alert_rule_test:
       - { eval_time: 1m, alertname: AckctlWritesExposed }
@@ -301,3 +302,10 @@ tests:
           - exp_labels: { severity: critical, cluster: a }
             exp_annotations: { summary: "a has refused writes; run: ackctl events a" }
       - { eval_time: 17m, alertname: AckctlWritesInterrupted }
+      - { eval_time: 1m, alertname: AckctlScheduledEventMissed }
+      - eval_time: 2m
+        alertname: AckctlScheduledEventMissed
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a }
+            exp_annotations: { summary: "A scheduled event of a may not have run; run: ackctl events a" }
+      - { eval_time: 62m, alertname: AckctlScheduledEventMissed }

@@ -37,7 +37,7 @@ run that provably has no effect in the cluster.
 
 ## What stays
 
-Row events do not name their scheduled event, and `last_executed` is not logged. A run that was due in the last second before a failed primary's last commit is therefore reported and never repeated.
+A run that was due just before a failed primary's last commit [cannot be decided, and is always reported](../bugs/scheduled-events/progress-hides-missed-runs.md).
 The proof by commit time assumes that no clock has stepped back between a run and its record in `ackctl.event_progress`.
 
 **Cost.** One more commit in a switchover of a cluster with events. **Tests.** `tests/conformance/test_mysql_missed_events.py`.

@@ -1,16 +1,22 @@
 """A run that was due without a scheduler is made up once, and no other run is repeated."""
 
+import asyncio
+import os
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.primary.scheduled_events import scheduler
 from ackctl.engines.mysql.primary.scheduled_events.schedules import Schedule, find_first_run
-from tests.support.engine_cluster import wait_until
+from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
 
 DUE_DELAY = 20
 """Seconds in which a test must record an event and stop its primary."""
+CREATE_FREQUENT_EVENT = "CREATE EVENT app.tick ON SCHEDULE EVERY 1 SECOND DO DO 1"
 
 
 @pytest.fixture
@@ -174,6 +180,131 @@ async def test_run_that_an_operator_has_skipped_is_not_made_up(members):
     await successor.engine.set_gate(is_open=True)
     await successor.wait_for_status(lambda status: "app.skipped may have missed" in str(status.warnings))
     await assert_final_run_counts(successor)
+
+
+async def skip_daily_run(primary, acker):
+    """Return with a closed gate, after the run of the event `missed` was due."""
+    due_at = await create_events(primary, acker, missed=DUE_DELAY)
+    await primary.engine.set_gate(is_open=False)
+    await wait_until(lambda: primary.execute_as_root("SELECT @@event_scheduler = 'OFF'"))
+    await wait_until_after(primary, due_at)
+    return due_at
+
+
+async def crash_agent_in_start(primary, monkeypatch, function_name, *, is_after_call):
+    """Open the gate, and end the driver at a call of `function_name` without another write to its files."""
+    function, has_crashed = getattr(scheduler, function_name), asyncio.Event()
+
+    async def block_at_crash_point(*arguments, **keywords):
+        if is_after_call:
+            await function(*arguments, **keywords)
+        has_crashed.set()
+        await asyncio.Future()
+
+    events = primary.engine._connection.maintenance.events
+    with monkeypatch.context() as patch:
+        patch.setattr(scheduler, function_name, block_at_crash_point)
+        await primary.engine.set_gate(is_open=True)
+        await get_result(asyncio.create_task(has_crashed.wait()))
+        events._state_file._path = events._skipped_runs._path = Path(os.devnull) / "unwritable"
+        await primary.engine.disconnect()
+
+
+async def wait_for_progress(replica, timestamp):
+    await wait_until(lambda: replica.execute_as_root("SHOW TABLES FROM ackctl LIKE 'event_progress'"))
+    query = "SELECT COUNT(*) FROM ackctl.event_progress WHERE executed_at > %s"
+    await wait_until(lambda: replica.execute_as_root(query, timestamp))
+
+
+async def fail_over(primary, successor, acker, reported_name):
+    """Return the warnings of `successor` once they name the event `reported_name`."""
+    await successor.wait_until_applied(primary)
+    await primary.engine.stop()
+    await promote_with_acker(successor, acker)
+    await successor.engine.set_gate(is_open=True)
+    message = f"app.{reported_name} may have missed"
+    return str((await successor.wait_for_status(lambda status: message in str(status.warnings))).warnings)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "is_after_call"),
+    [("enable_scheduler", True), ("alter_status", False), ("alter_status", True)],
+)
+async def test_run_is_made_up_once_after_a_crash_of_the_agent(
+    members, monkeypatch, function_name, is_after_call
+):
+    primary, acker, _ = members
+    await skip_daily_run(primary, acker)
+    await crash_agent_in_start(primary, monkeypatch, function_name, is_after_call=is_after_call)
+    await primary.engine.connect()
+    await assert_final_run_counts(primary, missed=1)
+
+
+async def test_successor_reports_a_run_that_a_crashed_agent_has_not_made_up(members, monkeypatch):
+    primary, successor, acker = members
+    await primary.execute_as_root(CREATE_FREQUENT_EVENT)
+    due_at = await skip_daily_run(primary, successor)
+    await crash_agent_in_start(primary, monkeypatch, "enable_scheduler", is_after_call=True)
+    query = "SELECT COUNT(*) FROM information_schema.events WHERE UNIX_TIMESTAMP(last_executed) > %s"
+    await wait_until(lambda: primary.execute_as_root(query, due_at))
+    monkeypatch.setattr(scheduler, "_should_delay_start", lambda *_: True)
+    await primary.engine.connect()
+    events = primary.engine._connection.maintenance.events
+    for _ in range(3):
+        await events.reconcile_events()
+        await events._recorder.wait_for_recording()
+    assert await primary.write_row("key", "client")
+    await primary.engine.set_gate(is_open=False)
+    await events.reconcile_events()
+    monkeypatch.undo()
+    await fail_over(primary, successor, acker, "missed")
+    assert await read_run_counts(successor) == {"client": 1}
+
+
+async def test_successor_reports_a_run_that_was_waiting_to_be_made_up(members, monkeypatch):
+    async def refuse_statement(*_, **__):
+        raise EngineError("the statement has failed")
+
+    primary, successor, acker = members
+    await primary.execute_as_root(CREATE_FREQUENT_EVENT)
+    due_at = await skip_daily_run(primary, successor)
+    monkeypatch.setattr(scheduler, "alter_status", refuse_statement)
+    await primary.engine.set_gate(is_open=True)
+    await wait_for_progress(successor, due_at)
+    await primary.engine.set_gate(is_open=False)
+    await wait_until(lambda: primary.execute_as_root("SELECT @@event_scheduler = 'OFF'"))
+    monkeypatch.undo()
+    await fail_over(primary, successor, acker, "missed")
+    assert await read_run_counts(successor) == {}
+
+
+async def test_successor_repeats_the_warning_of_a_failed_primary(members):
+    primary, successor, acker = members
+    await primary.execute_as_root("SET GLOBAL event_scheduler = OFF")
+    await primary.execute_as_root(CREATE_FREQUENT_EVENT)
+    due_at = await create_events(primary, successor, skipped=2)
+    await wait_until_after(primary, due_at)
+    await primary.engine.set_gate(is_open=False)
+    await primary.engine.set_gate(is_open=True)
+    await wait_for_progress(successor, due_at)
+    await fail_over(primary, successor, acker, "skipped")
+
+
+@pytest.mark.parametrize("name", ["daily", "once"])
+async def test_successor_reports_a_run_that_the_failure_has_interrupted(members, name):
+    primary, successor, acker = members
+    await create_events(primary, successor, completed=2)
+    await wait_until(lambda: read_run_counts(primary))
+    await primary.execute_as_root(CREATE_FREQUENT_EVENT)
+    await wait_for_progress(successor, await primary.execute_as_root("SELECT UNIX_TIMESTAMP()"))
+    async with primary.open_root_session() as blocker:
+        await blocker.execute("LOCK TABLES app.items READ")
+        due_at = await create_events(primary, successor, **{name: 2})
+        await wait_for_progress(successor, due_at + 1)
+        await primary.engine.connect()
+        await wait_for_progress(successor, await primary.execute_as_root("SELECT UNIX_TIMESTAMP() + 1"))
+        assert "app.completed" not in await fail_over(primary, successor, acker, name)
+    assert await read_run_counts(successor) == {"completed": 1}
 
 
 async def test_change_of_the_zone_offset_invents_no_missed_run(mysql_cluster):

@@ -25,6 +25,7 @@ INCIDENTS = {
     "failover": Incident("a failover started", ("start_failover", "failover")),
     "gate_closure": Incident("the primary began to refuse writes", ("gate_closed",)),
     "switchover": Incident("a switchover made the primary read-only", ("gate_writes",)),
+    "scheduled_event": Incident("a scheduled event may not have run", ("scheduled_event",)),
 }
 
 

@@ -23,6 +23,10 @@ async def disable_scheduler(session: Session) -> set[int]:
     """Return the threads of the events that still run."""
     if await session.read_value("SELECT @@global.event_scheduler = 'ON'"):
         await session.execute("SET GLOBAL event_scheduler = OFF")
+    return await list_event_workers(session)
+
+
+async def list_event_workers(session: Session) -> set[int]:
     workers = await session.execute(
         "SELECT processlist_id AS id FROM performance_schema.threads "
         f"WHERE {IS_EVENT_WORKER} AND processlist_id IS NOT NULL"

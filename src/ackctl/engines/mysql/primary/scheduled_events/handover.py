@@ -48,9 +48,7 @@ class Handover(Struct, frozen=True):
 class LocalState(Struct, frozen=True):
     handover: Handover | None = None
     pending_incarnation: str | None = None
-    """The agent has yet to start the scheduler of this incarnation."""
-    missed_runs: tuple[tuple[EventVersion, int], ...] = ()
-    """When each run was due that the running scheduler has skipped, and that is yet to be made up."""
+    """The agent has yet to start the scheduler of this incarnation, or to make up a run."""
 
 
 class LocalStateFile:

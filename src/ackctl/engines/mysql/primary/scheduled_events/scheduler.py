@@ -31,6 +31,12 @@ from ackctl.engines.mysql.primary.scheduled_events.handover import (
     read_executed_set,
     read_last_commit_time,
 )
+from ackctl.engines.mysql.primary.scheduled_events.progress import (
+    UNFINISHED,
+    Progress,
+    ProgressTracker,
+    read_progress,
+)
 from ackctl.engines.mysql.primary.scheduled_events.schedules import (
     Schedule,
     find_awaited_schedule,
@@ -47,14 +53,18 @@ from ackctl.engines.mysql.primary.scheduled_events.statuses import (
 )
 from ackctl.engines.mysql.primary.scheduled_events.tables import (
     HANDOVER_TABLE,
-    PROGRESS_TABLE,
     STATUS_TABLE,
     Rows,
     Table,
     TableRecorder,
     read_table,
 )
-from ackctl.engines.mysql.server.events import disable_scheduler, enable_scheduler, stop_scheduler
+from ackctl.engines.mysql.server.events import (
+    disable_scheduler,
+    enable_scheduler,
+    list_event_workers,
+    stop_scheduler,
+)
 
 DUE_EVENT_WINDOW = 10
 """Seconds for which a switchover, including its rollback, can leave the cluster without a scheduler."""
@@ -87,12 +97,6 @@ class _Server(Struct, frozen=True, kw_only=True):
     @property
     def is_serving(self) -> bool:
         return not (self.is_read_only or self.is_gate_closed)
-
-
-async def _read_recorded_progress(session: Session) -> int:
-    return max(
-        (int(executed_at) for (executed_at,) in await read_table(session, PROGRESS_TABLE) or ()), default=0
-    )
 
 
 async def _read_recorded_handover(session: Session) -> Handover | None:
@@ -129,7 +133,9 @@ class EventScheduler:
         self._state_file = LocalStateFile(runtime_directory)
         self._handover = self._state_file.state.handover
         self._pending_incarnation = self._state_file.state.pending_incarnation
-        self._missed_runs = dict(self._state_file.state.missed_runs)
+        self._missed_runs: dict[EventVersion, int] = {}
+        """When each run was due that the running scheduler has skipped, and that is yet to be made up."""
+        self._tracker: ProgressTracker | None = None
         self._last_commit_at: int | None = None
         self._refusals: dict[EventVersion, str] = {}
         """The warnings about restorations that a retry would not help. The next promotion repeats them."""
@@ -165,10 +171,16 @@ class EventScheduler:
             server = await self._read_server(session)
             if server.is_serving:
                 await self._update_handover(session, server, await read_events(session))
+            if self._needs_start or not server.is_serving:
+                self._tracker = None
             self._needs_start, self._is_suspended = False, True
             worker_ids = await disable_scheduler(session)
             if worker_ids and not server.is_gate_closed:
                 worker_ids = await session.wait_for_exit(worker_ids)
+            if worker_ids:
+                self._tracker = None
+            elif self._tracker:
+                self._tracker.observe_runs(await read_events(session), worker_ids)
             await session.kill_threads(worker_ids)
             await self._extend_handover(session, server)
         self._may_follow_other_primary, self._last_commit_at, self._refusals = True, None, {}
@@ -176,6 +188,7 @@ class EventScheduler:
         # A change that is not recorded is reported by the next primary.
         with contextlib.suppress(EngineError):
             await self.reconcile_events(is_final=True)
+        self._tracker = None
         await self._recorder.wait_for_recording()
 
     async def reconcile_events(self, *, is_final: bool = False) -> list[str]:
@@ -194,14 +207,16 @@ class EventScheduler:
         return server
 
     def _save_state(self, server: _Server) -> None:
-        pending_incarnation = server.incarnation if self._needs_start else None
-        self._state_file.save_state(
-            LocalState(self._handover, pending_incarnation, tuple(self._missed_runs.items()))
-        )
+        """After a crash, a new start of the scheduler finds the runs that are still to be made up."""
+        is_pending = self._needs_start or (self._missed_runs and not self._is_suspended)
+        self._skipped_runs.save_runs()
+        self._state_file.save_state(LocalState(self._handover, server.incarnation if is_pending else None))
 
     async def _reconcile_events(self, session: Session, server: _Server, *, is_final: bool) -> list[str]:
         may_run = server.is_serving and self._is_declared_on and not is_final
         self._is_suspended |= not may_run and self._may_follow_other_primary
+        if not (may_run or (is_final and server.is_serving)):
+            self._tracker = None
         if server.is_scheduler_on and not may_run:
             # No other task may see a brief read_only on a primary, and call `request_start` after it.
             self._needs_start |= not self._may_follow_other_primary
@@ -209,6 +224,7 @@ class EventScheduler:
             await self._extend_handover(session, server)
         if server.is_read_only or not (server.is_serving or is_final):
             return []
+        worker_ids = await list_event_workers(session)
         events = await read_events(session)
         if server.is_serving:
             await self._update_handover(session, server, events)
@@ -230,33 +246,47 @@ class EventScheduler:
         elif may_run and not self._is_suspended and any(statuses.values()):
             warnings.append("no event runs until you run SET GLOBAL event_scheduler = ON")
         if may_run and self._missed_runs and not (self._needs_start or self._is_suspended):
-            warnings += await self._make_up_runs(session, server)
+            warnings += await self._make_up_runs(session)
         warnings += (self._refusals[event.version] for event in events if event.version in self._refusals)
         warnings += self._skipped_runs.list_warnings(events, server.now)
         if error := self._recorder.error:
             warnings.append(f"cannot record the status of the events: {error}")
         if server.is_semi_sync and events and not self._recorder.is_running:
+            changes = await self._find_handover_change(session, server, events, is_final=is_final)
             # A further change within the current second would have the same version.
             known_statuses = {
                 version: status
                 for version, status in statuses.items()
                 if status is not None and (is_final or version[2] != server.now)
             }
-            changes = await self._find_handover_change(session, server, events, is_final=is_final)
-            progress = self._get_progress(events)
-            if known_statuses != recorded:
-                changes[STATUS_TABLE] = [
-                    (*version, int(status)) for version, status in known_statuses.items()
-                ]
-            elif may_run and server.is_scheduler_on and progress > await _read_recorded_progress(session):
-                changes[PROGRESS_TABLE] = [(progress,)]
-            await self._recorder.start_recording(session, changes)
+            if not (may_run and self._needs_start):
+                if self._tracker or (may_run and not (self._is_suspended or self._may_follow_other_primary)):
+                    changes |= await self._find_progress_change(session, events, worker_ids)
+                if known_statuses != recorded:
+                    changes[STATUS_TABLE] = [
+                        (*version, int(status)) for version, status in known_statuses.items()
+                    ]
+            try:
+                await self._recorder.start_recording(session, changes)
+            except EngineError as error:
+                warnings.append(f"cannot record the status of the events: {error}")
         return warnings
 
-    def _get_progress(self, events: list[Event]) -> int:
-        """Return a time until which this server has started or reported each run of a recurring event."""
-        times = [event.executed_at or 0 for event in events if event.execute_at is None]
-        return max([0, *times, *(run.found_at for run in self._skipped_runs.runs.values())])
+    async def _find_progress_change(
+        self, session: Session, events: list[Event], worker_ids: set[int]
+    ) -> dict[Table, Rows]:
+        """Call only if a start of the scheduler has reported the runs of each interruption."""
+        recorded = await read_progress(session)
+        self._tracker = self._tracker or ProgressTracker(events, recorded)
+        progress = await self._tracker.compute_progress(
+            session,
+            events,
+            worker_ids,
+            recorded=recorded,
+            coverage=dict((self._handover and self._handover.coverage) or ()),
+            skipped_runs=self._skipped_runs.runs,
+        )
+        return progress.find_changes(recorded)
 
     def _get_coverage(self, events: list[Event]) -> Coverage:
         return add_local_runs(events, dict((self._handover and self._handover.coverage) or ()), 0)
@@ -275,7 +305,7 @@ class EventScheduler:
         elif was_off or self._may_follow_other_primary:
             if events and not server.is_scheduler_on:
                 await self.prepare_promotion(session)
-            progress = await _read_recorded_progress(session) if events else 0
+            progress = (await read_progress(session)).executed_at if events else 0
             coverage = find_coverage(
                 events,
                 server.incarnation,
@@ -369,7 +399,10 @@ class EventScheduler:
         now = float(await session.read_value("SELECT UNIX_TIMESTAMP(NOW(3))"))
         if any(_should_delay_start(item, coverage[event.version], now) for event, item in recurring):
             return
-        progress = max(self._get_progress(events), await _read_recorded_progress(session) if events else 0)
+        progress, recorded_runs = await read_progress(session) if events else Progress()
+        if not server.is_semi_sync:
+            progress = max([progress, *(event.executed_at or 0 for event in events)])
+        self._tracker = None
         self._save_state(server)
         earliest, latest = await enable_scheduler(session)
         # Only a first run that was due in this second can have started.
@@ -389,26 +422,25 @@ class EventScheduler:
             if await find_first_run(session, schedule, missed_runs.get(event.version, covered_until), latest):
                 reported_at = reported_at or due_at or latest
             if reported_at:
-                self._skipped_runs.runs[event.version] = SkippedRun(reported_at, latest)
+                self._skipped_runs.add_run(event.version, SkippedRun(reported_at, latest))
             new_coverage[event.version] = missed_runs.get(event.version, latest + 1) - 1
+        for version, run in recorded_runs:
+            if run.found_at != UNFINISHED or missed_runs.get(version) != run.due_at:
+                self._skipped_runs.add_run(version, SkippedRun(run.due_at, run.found_at or latest))
         await self._set_coverage(session, server, new_coverage)
         self._missed_runs = missed_runs
         self._needs_start = self._is_suspended = self._may_follow_other_primary = False
 
-    async def _make_up_runs(self, session: Session, server: _Server) -> list[str]:
+    async def _make_up_runs(self, session: Session) -> list[str]:
         """Start each event of `_missed_runs` once, unless it has run since. Return the warnings."""
         events = {event.version: event for event in await read_events(session) if event.is_enabled}
         for version, due_at in list(self._missed_runs.items()):
+            if (event := events.get(version)) and (event.executed_at or 0) < due_at:
+                try:
+                    await require_no_backup_lock(session)
+                    await alter_status(session, event, is_enabled=True)
+                except EngineError as error:
+                    name = event.qualified_name
+                    return [f"the run of event {name} that was due without a scheduler waits: {error}"]
             del self._missed_runs[version]
-            if (event := events.get(version)) is None or (event.executed_at or 0) >= due_at:
-                continue
-            try:
-                await require_no_backup_lock(session)
-                self._save_state(server)
-                await alter_status(session, event, is_enabled=True)
-            except EngineError as error:
-                self._missed_runs[version] = due_at
-                return [
-                    f"the run of event {event.qualified_name} that was due without a scheduler waits: {error}"
-                ]
         return []

@@ -27,6 +27,12 @@ STATUS_TABLE = Table(
     "schema_name > ''",
 )
 PROGRESS_TABLE = Table("ackctl.event_progress", "executed_at BIGINT PRIMARY KEY", "executed_at > 0")
+RUN_TABLE = Table(
+    "ackctl.event_unconfirmed_runs",
+    "schema_name VARCHAR(64), event_name VARCHAR(64), altered_at BIGINT, due_at BIGINT, found_at BIGINT, "
+    "PRIMARY KEY (schema_name, event_name, altered_at, due_at, found_at)",
+    "schema_name > ''",
+)
 HANDOVER_TABLE = Table(
     "ackctl.event_handover",
     "incarnation VARCHAR(36) PRIMARY KEY, content LONGTEXT NOT NULL",
