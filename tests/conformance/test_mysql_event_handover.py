@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tests.support.engine_cluster import get_result, wait_until
+from tests.support.engine_cluster import get_result, is_blocked, wait_until
 
 
 async def test_former_primary_does_not_run_an_event_that_became_due_under_another_one(mysql_cluster):
@@ -41,7 +41,7 @@ async def test_planned_demotion_waits_for_a_running_event(mysql_cluster):
         assert any(session.is_writing for session in await server.engine.list_client_sessions())
         assert any(session.is_scheduled_event for session in await server.engine.list_client_sessions())
         demotion = server.start_task(server.engine.set_read_only(is_read_only=True))
-        assert await server.is_waiting_in_statement(demotion, "%read_only%")
+        assert await is_blocked(demotion, lambda: root.read_value("SELECT @@event_scheduler = 'OFF'"))
     await get_result(demotion)
     assert await server.read_row("credit") == "1"
 

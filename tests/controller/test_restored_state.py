@@ -97,6 +97,7 @@ def test_restored_drain_and_tombstone_have_no_effect(start_fleet, tmp_path):
     restore_store(get_config_path(fleet), tmp_path / "backup", overwrites=True)
     fleet.start_process("controller-1")
     recover_clusters(fleet, {"payments": status.spec})
+    fleet.run_command("adopt", "*", "--create")
     apply_fleet_file(fleet, {"new": status.spec})
     stored_host = read_host(fleet, host)
     assert (read_record(fleet, "new").is_managed, stored_host.is_cordoned, stored_host.is_draining) == (
@@ -119,7 +120,7 @@ def test_backup_and_restore_do_not_count_a_deleted_cluster(start_fleet, tmp_path
     ).stdout
     fleet.start_process("controller-1")
     assert "no clusters" in fleet.run_command("status").stdout
-    assert (backup_count, "restored 0 clusters" in output, "adopt '*'" in output) == (0, True, False)
+    assert (backup_count, "restored 0 clusters" in output, "adopt '*' --wait" in output) == (0, True, False)
 
 
 def test_unconfirmed_creation_needs_its_confirmation_after_a_restore(start_fleet, tmp_path):
