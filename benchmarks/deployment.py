@@ -34,14 +34,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Of the simulator's data. At 1, a copy fills the link for all of T."""
     mysql_schema: SchemaName = "random"
     """`payments` compresses three times, but its random index keys make the preload take minutes."""
-    is_padded: bool = False
-    """MySQL's data is a tablespace of empty pages. It needs no preload, and is copied at 16 times the cap."""
     clone_rate: int = 20 * MIB
     link_bandwidth: int = 40 * MIB
-    disk_bandwidth: int = 0
-    """Bytes/s each way of one disk for the whole fleet, in `benchmarks.relay`. 0 uses TMPDIR's disk."""
-    steal_share: float = 0.0
-    """The part of each core that real-time processes take, in `benchmarks.relay`."""
     baseline_duration: float = 10.0
     recovery_duration: float = 0.2
     """Of a simulated copy. A clone is consistent at its end, so this sets the backlog of the catch-up."""

@@ -10,7 +10,7 @@ UNIT_SIZE = 640
 BATCH_SIZE = 1000
 ACCOUNT_COUNT = 100_000
 
-_NUMBERS = f"""
+NUMBERS_TABLE = f"""
     CREATE TABLE numbers (n INT PRIMARY KEY);
     INSERT INTO numbers VALUES {",".join(f"({number})" for number in range(BATCH_SIZE))}
 """
@@ -99,7 +99,7 @@ async def insert_data(
     if not (await execute_statements(connection, "SHOW TABLES LIKE 'numbers'")).rows:
         progress = "CREATE TABLE progress (id INT PRIMARY KEY, unit_count BIGINT)"
         await execute_statements(
-            connection, f"{_NUMBERS};{schema.tables};{progress};INSERT INTO progress VALUES (0, 0)"
+            connection, f"{NUMBERS_TABLE};{schema.tables};{progress};INSERT INTO progress VALUES (0, 0)"
         )
     for _ in range(size // (UNIT_SIZE * BATCH_SIZE)):
         await execute_statements(

@@ -15,7 +15,7 @@ from ackctl.lab.errors import WaitTimeoutError
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load import History
-from ackctl.lab.load.mysql_session import connect_mysql, execute_statements
+from ackctl.lab.load.mysql_session import connect_mysql
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.sim.faults import call_admin
 from benchmarks.deployment import CLUSTER, MIB, Deployment, Parameters
@@ -23,7 +23,6 @@ from benchmarks.mysql_data import insert_data
 
 MIN_OPERATION_TIMEOUT = 120.0
 TIMEOUT_CLONE_COUNT = 20
-PADDING_TABLE_SIZE = 256 * MIB
 SETUP_RATE = 1024 * MIB
 """The clone cap and link bandwidth while the cluster is created."""
 
@@ -50,12 +49,6 @@ class Product(Deployment):
         async def insert_rows() -> None:
             account = ensure_application_account(self.fleet.directory)
             with contextlib.closing(await connect_mysql(primary.location.address, account)) as connection:
-                if self.parameters.is_padded:
-                    for index in range(self.parameters.data_size // PADDING_TABLE_SIZE):
-                        options = f"AUTOEXTEND_SIZE = {PADDING_TABLE_SIZE}"
-                        statement = f"CREATE TABLE padding_{index} (id INT PRIMARY KEY) {options}"
-                        await execute_statements(connection, statement)
-                    return
                 while self.get_data_size() < self.parameters.data_size:
                     await insert_data(connection, self.parameters.mysql_schema, MIB)
 

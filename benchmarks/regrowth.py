@@ -1,6 +1,7 @@
 """Shrink from 5 replicas to 2 and grow back under load: `python -m benchmarks.regrowth`."""
 
 import asyncio
+import contextlib
 import sys
 import tempfile
 import time
@@ -9,12 +10,16 @@ from pathlib import Path
 import click
 import tomli_w
 
+from ackctl.engines.mysql.connection.sessions import Session, connect_as_superuser
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
-from benchmarks.mysql_main_job import ROW_SIZE, TABLE_COUNT, insert_rows
 
 CLUSTER = "bench"
 TIMEOUT = 1800.0
+TABLE_COUNT = 8
+ROW_SIZE = 4096
+"""Four rows fill a page."""
+INSERT_BATCH_SIZE = 1000
 PHASE_EVENTS = {
     "ordered": "reuse_instance",
     "started": "register_incarnation",
@@ -23,6 +28,24 @@ PHASE_EVENTS = {
     "K raised": "raise_ack_count",
     "complete": "complete_resize",
 }
+
+
+async def insert_rows(runtime_directory: Path, row_count: int) -> None:
+    async def fill_table(table: str) -> None:
+        with contextlib.closing(Session(await connect_as_superuser(runtime_directory))) as session:
+            await session.execute(
+                "SET binlog_transaction_compression = ON; CREATE DATABASE IF NOT EXISTS bulk; "
+                f"CREATE TABLE {table} (id INT PRIMARY KEY, value VARBINARY(3600) NOT NULL)"
+            )
+            for first_id in range(0, row_count, INSERT_BATCH_SIZE):
+                await session.execute(
+                    f"INSERT INTO {table} WITH RECURSIVE ids (id) AS (SELECT %s UNION ALL "
+                    "SELECT id + 1 FROM ids WHERE id < %s) SELECT id, REPEAT('a', 3600) FROM ids",
+                    first_id,
+                    first_id + INSERT_BATCH_SIZE - 1,
+                )
+
+    await asyncio.gather(*(fill_table(f"bulk.rows_{index}") for index in range(TABLE_COUNT)))
 
 
 def measure_resize(experiment: Experiment, phase: str, replicas: int, ack_count: int) -> float:

@@ -4,7 +4,6 @@ import asyncio
 import bisect
 import contextlib
 import math
-import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -20,7 +19,6 @@ from ackctl.lab.load import History, summarize_latency
 from ackctl.relay.messages import RelayUpdate
 from benchmarks.deployment import CLUSTER, Parameters
 from benchmarks.product import TIMEOUT_CLONE_COUNT, Product, start_product
-from benchmarks.relay.contention import mount_disk, steal_cpu_time
 from benchmarks.relay.links import limit_link
 
 COLUMNS = (
@@ -29,8 +27,6 @@ COLUMNS = (
 )
 SAMPLE_INTERVAL = 0.1
 SETTLE_DURATION = 3.0
-FLUSH_DURATION = 5.0
-"""For the servers to write the preload's dirty pages."""
 BURST_DURATION = 6.0
 BURST_FACTOR = 4
 RELAY_PAUSE_DURATION = 2.0
@@ -93,7 +89,6 @@ SCENARIOS = {
     "2-to-8": Scenario(2, 1, 8, 0.5),
     "1-to-8": Scenario(1, 1, 8, 0.5),
     "cap-below-link": Scenario(2, 2, 4, 0.85),
-    "shared-disk": Scenario(2, 1, 4, 0.25),
     "full-link": Scenario(2, 2, 4, 1),
     "high-cap": Scenario(2, 2, 4, 5),
     "standing-queue": Scenario(3, 3, 6, 1),
@@ -199,7 +194,6 @@ def measure_growth(
     trace = CopyTrace()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        limit_disk = stack.enter_context(mount_disk(directory)) if parameters.disk_bandwidth else None
         product = stack.enter_context(start_product(directory / "fleet", parameters))
         fleet = product.fleet
         if parameters.engine == "mysql":
@@ -209,11 +203,6 @@ def measure_growth(
             )
         for instance in fleet.list_instances():
             limit_link(fleet, instance.name, link)
-        if limit_disk:
-            subprocess.run(["sync", "--file-system", directory], check=True)
-            time.sleep(FLUSH_DURATION)
-            limit_disk(parameters.disk_bandwidth)
-        stack.enter_context(steal_cpu_time(parameters.steal_share))
         time.sleep(SETTLE_DURATION)
         baseline_start = time.monotonic()
         if is_burst:
@@ -230,8 +219,6 @@ def measure_growth(
         fleet.start_process(*(node.name for node in fleet.layout.get_nodes("agent")))
         product.wait_until_ready()
         end = time.monotonic()
-        if limit_disk:
-            limit_disk(0)
         failed_clone_count = sum(event.kind == "fail_clone" for event in fleet.get_events(CLUSTER))
         history, report, problems = product.check_history()
     if prints_timeline:

@@ -116,12 +116,17 @@ class MysqlSession:
         # Every transaction locks its accounts in key order, which prevents deadlocks.
         updates = sorted(zip(compute_updated_keys(self._load, key, write_id), (-amount, amount), strict=True))
         accounts = ",".join(f"({run_id},{account},{write_id},{change},1)" for account, change in updates)
+        extra_statements = ""
+        if templates := self._load.extra_statements:
+            template = templates[write_id % len(templates)]
+            extra_statements = template.format(write_id=write_id, key=key, amount=amount) + ";"
         return (
             "BEGIN;INSERT INTO ackctl_entry (run_id,write_id,key_index,payload) "
             f"VALUES ({run_id},{write_id},{key},'{compute_payload(write_id, self._payload_text)}');"
             f"INSERT INTO ackctl_account (run_id,key_index,write_id,balance,update_count) VALUES {accounts} "
             "AS new ON DUPLICATE KEY UPDATE write_id=new.write_id,"
-            "balance=ackctl_account.balance+new.balance,update_count=ackctl_account.update_count+1;COMMIT"
+            "balance=ackctl_account.balance+new.balance,update_count=ackctl_account.update_count+1;"
+            f"{extra_statements}COMMIT"
         )
 
 

@@ -52,6 +52,8 @@ class ClusterLoad(Struct, frozen=True):
     """Reads per write in the production workload, over all instances."""
     partition_count: int | None = None
     """On MySQL, the number of ranges of `key_count` keys. The default scales with `peak_rate`."""
+    extra_statements: tuple[str, ...] = ()
+    """On MySQL, each transfer also runs one of these, in turn, with `{write_id}`, `{key}` and `{amount}`."""
 
     def __post_init__(self) -> None:
         for name in ("rate", "key_count", "connection_count", "timeout", "partition_count"):

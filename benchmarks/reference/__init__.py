@@ -1,0 +1,1 @@
+"""The reference workload: encrypted MySQL clusters under load, on emulated hosts of limited capacity."""
