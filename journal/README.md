@@ -72,6 +72,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Privileged writes in the independent check](decisions/privileged-workloads.md)
 - [A workload with updates that the checker can still decide](decisions/production-workload.md)
 - [Provisioning by progress](decisions/provisioning.md)
+- [Generated values that each server computes itself](decisions/recomputed-values.md)
 - [Refusing DDL that gives each server other values](decisions/refusing-diverging-ddl.md)
 - [Whether the regression tests of 0.4.0 can fail](decisions/regression-tests.md)
 - [Rejoining a deposed primary](decisions/rejoin.md)

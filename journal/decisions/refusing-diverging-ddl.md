@@ -53,4 +53,9 @@ The scan also finds a GTID event near its offset by the end position in the head
 **A renamed suspect.** A comparison finds its table by name, so after a swap it found another table equal. A replica now keeps scanning its log until the manifest shows that its comparison has ended,
 and suspects all tables if a rename names a suspect. Watching for good would start a full comparison at a migration months later. A primary cannot watch, because the end of a comparison sends it no manifest.
 
+**`EXCHANGE PARTITION`** after an unexamined numbering suspects all tables, like a rename. Its tests found no fault. MySQL refuses to partition a table in a shared tablespace (error 1478) or to exchange with one (1731),
+so such a table must first leave its tablespace, which the scan notes.
+
+A dependent column that the guard has not refused has [its own entry](recomputed-values.md).
+
 **Tests.** `test_mysql_ddl_refusal.py`, `test_mysql_unguarded_numbering.py` and `test_mysql_diverging_ddl.py`.

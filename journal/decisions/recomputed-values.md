@@ -1,0 +1,53 @@
+# Generated values that each server computes itself
+
+**Problem.** The guard [refuses a new column that depends on the session](refusing-diverging-ddl.md), but not one that exists or is in a shared tablespace. Three cases then changed acknowledged values without a report:
+
+- A switchover or removal compared the tables of a periodic scan, which could be 60 s old. Writes during the comparison were not covered either.
+- A failover kept the successor's values, and an errant former primary was deleted.
+- The documented conversion to an ordinary column kept each server's own values, and removed the table from every check.
+
+## Can a replica store the logged value?
+
+The row image has it: a replica on which the column is an ordinary one stores exactly the primary's value. Otherwise the applier evaluates the expression again.
+The trials used `q DECIMAL(20, 15) AS (a / 3) STORED`, a writer with `div_precision_increment = 30`, an insert and an update, on 8.4.2 and 9.6.0.
+The primary stored 0.333333333333333, and the replica 0.333333333 on 8.4 and 0.3333 on 9.6.
+
+| Setting | Replica |
+|---|---|
+| `binlog_row_image` of `FULL`, `MINIMAL` or `NOBLOB` | Differs |
+| `binlog_rows_query_log_events`, `binlog_row_metadata = FULL` | Differs |
+| `binlog_format = STATEMENT` | Differs |
+| `replica_exec_mode = IDEMPOTENT`, `replica_type_conversions`, `REQUIRE_ROW_FORMAT` | Differs |
+| The column is an ordinary one on the replica alone | Equal. But that replica would compute nothing as the primary, and restoring the expression computes every row again. |
+
+Descriptions of `Rows_log_event::unpack_current_row` say that it recomputes a generated column whose base columns the event writes, and name no setting. I could not open that function's current source, so the table is the evidence.
+
+## Can the statement be refused?
+
+| Option | Result |
+|---|---|
+| A privilege | An account with only `ALL ON app.*` creates tables in `innodb_system` and in an existing general tablespace. `CREATE TABLESPACE` governs only new tablespaces. |
+| `table_encryption_privilege_check` with an encrypted schema | `TABLESPACE innodb_system` still succeeds. |
+| Another hook of the guard | Under `strace`, apart from the redo log and the doublewrite buffer, the statement's first file operation is the write to the binary log. A failure there ends the server. |
+| Restrict the session's variables | That account also sets `time_zone` and `div_precision_increment`. |
+
+## Decision
+
+Only the former primary has the acknowledged values, so it is kept, and the cluster reports that.
+
+| Option | Result |
+|---|---|
+| Block the failover | Any cluster with such a table would stay down after each loss of a primary, although its values are equal unless a session sets a variable. |
+| Compare behind the switchover's closed gate | Writes would stop for a scan of the whole table. |
+| Scan before each confirmation of a primary's version | Rejected on reading: each barrier is a new version, and a scan that outlasts the permitted lag would need another barrier, without end. |
+| Scan only if DDL counters have changed | They count a statement at its start, so a long `ALTER TABLE` ends unnoticed. |
+| A numbered request in the configuration, once for each departure and with each promotion (chosen) | No scan runs while writes wait. The comparison after the promotion covers what the earlier one cannot. |
+
+The record keeps the primary's last list, so a table that was converted just before a failover is compared too. The agent stores its list, and suspects a table that leaves it and still exists.
+
+**Wrong guess.** The first version left the new number out of the modeled agents of `plan`, which then waited for a scan after every promotion.
+
+**What remains.** Replicas serve their own values until a comparison, and so does a successor. Nothing notices a column that is created, written and converted between two scans,
+or a table that is renamed and converted between two scans.
+
+**Tests.** `test_recomputed_values.py`, `test_mysql_diverging_statements.py` and `test_mysql_diverging_ddl.py`.
