@@ -27,11 +27,7 @@ from ackctl.lab.tools import find_program
 from benchmarks.engine_cluster import EngineCluster, Member
 
 THREAD_COUNTS = {"commits": 32, "temporary_tables": 8, "sort_files": 8, "spills": 2}
-APPLY_WORKLOAD = "xa_replica"
-"""The guard checks the replica's commits from then on, so it runs last."""
-XA_TRANSACTION = (
-    "XA START 'x'; INSERT INTO app.documents () VALUES (); XA END 'x'; XA PREPARE 'x'; XA COMMIT 'x'"
-)
+APPLY_WORKLOAD = "applier"
 ROW_COUNT = 100_000
 OPTIONS = SMALL_FOOTPRINT_OPTIONS | {"innodb_buffer_pool_size": "512M", "innodb_redo_log_capacity": "256M"}
 SCHEMA = f"""
@@ -153,15 +149,13 @@ async def compare_workload(
 
 async def compare_apply_rates(clusters: list[EncryptedCluster], options: argparse.Namespace) -> None:
     for cluster in clusters:
-        async with cluster.primary.open_root_session() as session:
-            await session.execute(XA_TRANSACTION)
         await cluster.members[1].wait_for_position(cluster.primary)
         await cluster.members[1].engine.set_gate(is_open=True)
     rates = [
         [await cluster.measure_apply_rate(options.seconds) for cluster in clusters]
         for _ in range(options.rounds)
     ]
-    print(f"{APPLY_WORKLOAD}, a serving replica that has seen an XA transaction")
+    print(f"{APPLY_WORKLOAD}, a serving replica")
     print_comparison("applied/s", [pair[0] for pair in rates], [pair[1] for pair in rates])
 
 

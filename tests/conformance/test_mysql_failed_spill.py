@@ -18,6 +18,7 @@ from tests.support.engine_cluster import get_result, wait_until
 from tests.support.syscall_guard import (
     inject_fault,
     inject_guard_fault,
+    lock_out_guard,
     read_final_notices,
     read_thread_id,
     start_blocked_rotation,
@@ -51,7 +52,7 @@ def fill_tmpdir(server, tmpdir_path):
         while True:
             file.write(bytes(65536))
     yield
-    path.unlink()
+    path.unlink(missing_ok=True)
 
 
 async def start_pair(cluster):
@@ -247,6 +248,19 @@ async def test_error_in_the_commit_of_a_groups_follower_kills_the_server(mysql_c
             results = await get_result(asyncio.gather(*commits, return_exceptions=True))
     assert all(isinstance(result, EngineError) for result in results)
     await assert_server_is_killed_without_the_row(primary, 2)
+
+
+async def test_full_tmpdir_kills_the_server_if_the_guard_cannot_log_in(mysql_cluster, tmpdir_path):
+    primary, replica = await start_pair(mysql_cluster)
+    await lock_out_guard(primary)
+    async with primary.open_app_session() as session:
+        await session.execute(f"{INSERT}; BEGIN; {INSERT}", 1, LARGE_SIZE, 2, LARGE_SIZE)
+        with fill_tmpdir(primary, tmpdir_path), pytest.raises(EngineError):
+            await session.execute(INSERT, 3, 4 * LARGE_SIZE)
+    await get_result(primary.engine.wait_for_exit())
+    assert [kind for kind, _ in await read_final_notices(primary.engine)] == ["server_killed"]
+    query = "SELECT GROUP_CONCAT(id) FROM app.payments"
+    assert await wait_until(lambda: replica.execute_as_root(query)) == "1"
 
 
 async def test_hole_that_the_guard_has_not_foreseen_reaches_no_replica(series_cluster):

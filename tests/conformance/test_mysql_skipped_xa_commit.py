@@ -15,7 +15,12 @@ from ackctl.engines.mysql.syscall_guard.log_rotation import LogRotationHook
 from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.syscall_guard import read_final_notices, start_blocked_rotation, watch_guard
+from tests.support.syscall_guard import (
+    lock_out_guard,
+    read_final_notices,
+    start_blocked_rotation,
+    watch_guard,
+)
 
 pytestmark = pytest.mark.mysql
 
@@ -125,14 +130,25 @@ async def test_acker_that_reconnects_in_the_delay_receives_the_released_commit(
     assert await replica.read_row("a") == ""
 
 
-async def test_rotation_that_blocks_the_guards_query_completes(series_cluster):
+async def test_rotation_that_blocks_the_guards_query_completes_without_an_xa_statement(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await get_result(primary.execute_as_root("SET GLOBAL binlog_checksum = NONE"))
+    assert await primary.write_row("a")
+
+
+@pytest.mark.parametrize("statement", ["SET GLOBAL binlog_checksum = NONE", ROTATION])
+async def test_unchecked_rotation_cannot_pass_an_xa_commit(series_cluster, short_rotation_timeout, statement):
     primary, replica = await series_cluster.start_members(1, ack_count=1)
     async with primary.open_app_session() as session:
         commit = await start_waiting_commit(primary, replica, session)
-        await get_result(primary.execute_as_root("SET GLOBAL binlog_checksum = NONE"))
+        if statement == ROTATION:
+            await lock_out_guard(primary)
+        with pytest.raises(EngineError):
+            await get_result(primary.execute_as_root(statement))
         assert not await get_result(commit)
-    await primary.engine.stop()
-    assert "commits_disconnected" in dict(await read_final_notices(primary.engine))
+    await get_result(primary.engine.wait_for_exit())
+    assert [kind for kind, _ in await read_final_notices(primary.engine)] == ["server_killed"]
 
 
 async def test_only_the_commit_before_a_rotation_loses_its_session(mysql_cluster, short_rotation_timeout):

@@ -1,19 +1,19 @@
 """XA statements pass super_read_only."""
 
 import asyncio
-from unittest import mock
+import os
 
 import pytest
 from asyncmy.constants import CR, ER
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.checks.replica_commits import ReplicaCommitCheck
 from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
+from ackctl.engines.mysql.syscall_guard.xa_counter import XaCounter
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.known_issues import mark_known_issue
-from tests.support.syscall_guard import find_guard, read_final_notices
+from tests.support.syscall_guard import find_guard, lock_out_guard, read_final_notices
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
 
@@ -61,17 +61,17 @@ async def end_branch_on_replica(replica, statement="XA COMMIT 'a'"):
     return await wait_until(get_error_code, lambda code: code != ER.XAER_NOTA)
 
 
-async def wait_for_commit_check(server, *, is_enabled):
-    check = server.engine._connection.maintenance.commit_check
-    await wait_until(lambda: asyncio.to_thread(lambda: check.is_enabled is is_enabled))
-
-
 async def start_replica_after_first_xa_transaction(cluster):
     primary, replica = await cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
     await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA ROLLBACK 'a'")
-    await wait_for_commit_check(replica, is_enabled=True)
     return primary, replica
+
+
+async def prepare_branch_without_agent(primary, replica):
+    await replica.engine.disconnect()
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
+    await wait_until(lambda: replica.execute_as_root("XA RECOVER"))
 
 
 @pytest.mark.parametrize("statement", ["XA COMMIT 'a'", "CALL commit_branch()"])
@@ -112,12 +112,10 @@ async def test_consecutive_account_statements_block_no_query_of_the_guard(series
 async def test_restarted_replica_checks_commits_before_its_gate_opens(mysql_cluster):
     primary, replica = await start_replica_after_first_xa_transaction(mysql_cluster)
     await replica.restart_process()
-    with mock.patch.object(ReplicaCommitCheck, "follow_role", return_value=[]):
-        await replica.engine.set_gate(is_open=True)
-        await replica.attach_to(primary)
-        await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
-        await replica.wait_until_applied(primary)
-        assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
+    await replica.engine.set_gate(is_open=True)
+    await replica.attach_to(primary)
+    await prepare_branch_without_agent(primary, replica)
+    assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
 
 
 async def test_commits_after_a_promotion_succeed_and_stop_waiting_for_the_guard(mysql_cluster):
@@ -126,19 +124,47 @@ async def test_commits_after_a_promotion_succeed_and_stop_waiting_for_the_guard(
     await replica.detach()
     await replica.promote(None)
     await replica.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA COMMIT 'a'")
-    await wait_for_commit_check(replica, is_enabled=False)
     find_guard(replica).suspend()
     assert await get_result(replica.write_row("other"))
 
 
-@mark_known_issue("a replica's commits are checked only from the poll after its first XA transaction")
-async def test_first_xa_transaction_cannot_be_committed_on_a_replica(mysql_cluster):
-    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+async def test_first_xa_transaction_cannot_be_committed_on_a_replica(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
-    await replica.engine.disconnect()
-    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
-    await wait_until(lambda: replica.execute_as_root("XA RECOVER"))
-    assert await end_branch_on_replica(replica)
+    await prepare_branch_without_agent(primary, replica)
+    assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
+
+
+@pytest.mark.parametrize("method_name", ["set_source", "switch_source"])
+async def test_former_primary_checks_commits_although_its_gate_stays_open(mysql_cluster, method_name):
+    former_primary, successor = await mysql_cluster.start_members(1, ack_count=1)
+    await successor.attach_to(former_primary)
+    await former_primary.engine.set_read_only(is_read_only=True)
+    await former_primary.engine.set_ack_count(None)
+    await successor.wait_until_applied(former_primary)
+    await successor.detach()
+    await successor.promote(None)
+    await successor.engine.set_allowed_replicas(frozenset({former_primary.context.instance}))
+    options = {"admission": asyncio.sleep(0)} if method_name == "switch_source" else {}
+    await getattr(former_primary.engine, method_name)(successor.address, acking=False, **options)
+    await prepare_branch_without_agent(successor, former_primary)
+    assert await end_branch_on_replica(former_primary) == CR.CR_SERVER_LOST
+
+
+async def test_replica_whose_guard_cannot_log_in_applies_but_reports_no_xa_commit(series_cluster):
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await prepare_branch_without_agent(primary, replica)
+    await lock_out_guard(replica)
+    assert await primary.write_row("other")
+    await wait_until(lambda: replica.read_row("other"), lambda value: value is not None)
+    assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
+    await get_result(replica.engine.wait_for_exit())
+    assert [kind for kind, _ in await read_final_notices(replica.engine)] == ["server_killed"]
+
+
+def test_program_without_the_counter_may_always_run_an_xa_statement():
+    assert XaCounter().may_run_statement(os.getpid())
 
 
 @mark_known_issue("a kept session could commit the next XA transaction without acks")
@@ -157,7 +183,10 @@ async def test_xa_commit_on_a_replica_is_found(mysql_cluster, restarts):
     await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'")
     await replica.wait_until_applied(primary)
     flush_count = 0 if restarts else MAX_EXAMINED_COUNT
-    await replica.execute_as_root("FLUSH USER_RESOURCES; " * flush_count + "XA COMMIT 'a'")
+    for _ in range(flush_count):
+        await replica.execute_as_root("FLUSH USER_RESOURCES")
+    assert await end_branch_on_replica(replica) == CR.CR_SERVER_LOST
+    await wait_until(lambda: replica.execute_as_root("SELECT @@global.gtid_owned = ''"))
     if restarts:
         await replica.restart_process()
     await replica.engine.read_status()

@@ -8,7 +8,6 @@ from asyncmy.errors import MySQLError
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.sessions import Session
-from ackctl.engines.mysql.syscall_guard.settings import COMMIT_CHECK_FILE_NAME
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import parse_address
@@ -82,10 +81,6 @@ def test_commit_on_a_replica_blocks_the_cluster_and_keeps_the_copy(start_scenari
         replica = scenario.replicas[0]
         execute_as_application(scenario, scenario.primary, PREPARE_BRANCH)
         wait_until(lambda: scenario.run_as_root(replica, "XA RECOVER"), "the replicated branch", TIMEOUT)
-        request_path = scenario.fleet.get_instance(replica).runtime_directory / COMMIT_CHECK_FILE_NAME
-        wait_until(request_path.exists, "the request for the guard's check", TIMEOUT)
-        # The agent's own rotation, which starts the check, may still be running.
-        scenario.run_as_root(replica, "FLUSH LOCAL BINARY LOGS")
         with pytest.raises(EngineError, match="2013"):
             execute_as_application(scenario, replica, "XA COMMIT 'a'")
         scenario.wait_for_events("xa_commit_on_replica")

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.syscall_guard.seccomp import get_architecture
 from ackctl.lab.tools import find_program
 from tests.support.engine_cluster import wait_until
@@ -27,6 +28,17 @@ def watch_guard(instance):
     notices = []
     instance.start_task(instance.engine.watch_guard(lambda kind, message: notices.append((kind, message))))
     return notices
+
+
+async def lock_out_guard(instance):
+    """End the guard's sessions and refuse its logins. The engine shares that account, so it disconnects."""
+    await instance.engine.disconnect()
+    async with instance.open_root_session() as session:
+        await session.execute(
+            "SET sql_log_bin = OFF, @was_read_only = @@super_read_only, GLOBAL super_read_only = OFF; "
+            f"ALTER USER {ADMIN_USER}@localhost ACCOUNT LOCK; SET GLOBAL super_read_only = @was_read_only"
+        )
+        await session.end_threads(await session.list_threads("user = %s", ADMIN_USER))
 
 
 def is_in_suspended_call(instance, call_name):

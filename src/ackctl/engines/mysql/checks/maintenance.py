@@ -91,7 +91,7 @@ class Maintenance:
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
-        self.commit_check = ReplicaCommitCheck(context.runtime_directory)
+        self.commit_check = ReplicaCommitCheck(context)
         self.buffer_pool = BufferPool(session)
         self.backlog_tuner = BacklogTuner(session, process.find_process)
         self.commit_reader = commit_reader
@@ -147,7 +147,6 @@ class Maintenance:
                 ("temporary_space", lambda: check_temporary_space(self._session, self._context)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
-                ("replica_commits", lambda: self.commit_check.follow_role(self._session)),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
                 ("encryption", self.keyring_monitor.find_clear_tablespaces),
                 ("error_log_filter", self._filter_error_log),

@@ -14,6 +14,7 @@ from ackctl.engines.mysql.connection.credentials import REPLICA_USER_PREFIX, der
 from ackctl.engines.mysql.connection.redaction import HELD_APPLIER_VARIABLE, redact_channel
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
+from ackctl.engines.mysql.replica import commit_check
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.engines.mysql.replica.partial_xa import cut_partial_transaction
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -95,6 +96,8 @@ async def configure_source(
     session: Session, context: InstanceContext, address: str | None, *, acking: bool, is_held: bool = False
 ) -> None:
     """Leave the receiver stopped and the applier running. With `is_held`, a stopped one applies nothing."""
+    if address is not None:
+        await commit_check.enable_check(session, context)
     channel = await read_channel(session)
     if list_filters(channel):
         await remove_filters(session, context)
@@ -193,7 +196,8 @@ async def is_receiver_without_password(session: Session) -> bool:
 
 
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
-    """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
+    """Call before a primary becomes writable. An idle applier shortens its later demotion."""
+    await commit_check.disable_check(session, context)
     if await read_channel(session) is None:
         await set_source(session, context, None, acking=False)
 

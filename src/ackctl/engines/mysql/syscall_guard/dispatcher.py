@@ -33,15 +33,14 @@ class Dispatcher:
         spill_hook = SpillHook(server, supervised_descriptors)
         self.relay_log_hook = RelayLogHook(server)
         self._file_hooks: tuple[CreationHook, ...] = (spill_hook, self.relay_log_hook, KeyringHook(server))
-        commit_hook = ReplicaCommitHook(server, get_log_descriptor(supervised_descriptors))
-        # This hook answers the call, so it follows the delay of the rotation.
-        self._statement_hooks = (*create_statement_hooks(server), commit_hook)
+        self._statement_hooks = create_statement_hooks(server)
+        self._commit_hook = ReplicaCommitHook(server, get_log_descriptor(supervised_descriptors))
         architecture = get_architecture()
         self._handlers: dict[int, Callable[[SuspendedCall], None]] = {
             architecture.openat: self._handle_creation,
             architecture.write: spill_hook.handle_write,
             architecture.read: spill_hook.handle_read,
-            architecture.fdatasync: commit_hook.handle_sync,
+            architecture.fdatasync: self._commit_hook.handle_sync,
             architecture.close: spill_hook.handle_close,
         }
         self._lock = threading.Lock()
@@ -92,7 +91,8 @@ class Dispatcher:
             call.check_pending()
             raise
         is_managed = server.has_started and not server.may_shut_down
-        for hook in self._file_hooks + (self._statement_hooks if is_managed else ()):
+        # The last hook answers the call, so it follows the delay of a rotation.
+        for hook in (*self._file_hooks, *(self._statement_hooks if is_managed else ()), self._commit_hook):
             hook.handle_creation(creation)
             if call.is_answered:
                 break

@@ -16,6 +16,7 @@ from ackctl.engines.mysql.syscall_guard.control import ControlFiles, create_cont
 from ackctl.engines.mysql.syscall_guard.dispatcher import Dispatcher
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
 from ackctl.engines.mysql.syscall_guard.settings import (
+    CHECKED_LOG_NAME,
     GUARD_VERSION,
     SETTINGS_VARIABLE,
     VERSION_FILE_NAME,
@@ -114,7 +115,9 @@ def _start_guard(settings: GuardSettings) -> None:
         except OSError:
             sys.exit("ackctl: the guard has exited before the start of mysqld")
     if not missing_support:
+        log_link = f"/proc/{os.getpid()}/fd/{seccomp.get_log_descriptor(descriptors)}"
         with contextlib.suppress(OSError):
+            os.symlink(log_link, CHECKED_LOG_NAME, dir_fd=files.runtime_directory)
             os.symlink(f"{os.getpid()}/{GUARD_VERSION}", VERSION_FILE_NAME, dir_fd=files.runtime_directory)
 
 

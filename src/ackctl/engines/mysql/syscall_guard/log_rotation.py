@@ -5,7 +5,6 @@ would omit that commit, so a receiver would start in the new file, and its first
 The server holds the log's lock during the delay, and computes Previous_gtids afterward.
 """
 
-import contextlib
 import time
 
 from ackctl.engines.mysql.formats.gtid_owners import parse_all_owners
@@ -35,27 +34,36 @@ class LogRotationHook:
         try:
             self._end_sessions(self._wait_for_commits(call))
         except QueryError as error:
-            # The rotating statement can hold a lock that the query needs, as for SET GLOBAL binlog_checksum.
-            server.report_event("rotation_unchecked", f"the log rotated before its check: {error}")
-            call.resume()
-            with contextlib.suppress(QueryError):
-                self._end_sessions(self._list_logged_commits(call.thread_id, is_xa_only=True))
+            call.check_pending()
+            server.kill(f"the log could rotate past an XA COMMIT, and the guard's query has failed: {error}")
         finally:
             server.is_rotation_delayed = False
 
     def _wait_for_commits(self, call: FileCreation) -> list[int]:
         """Return the sessions whose commits still run after `rotation_timeout`."""
         started_at = time.monotonic()
-        while session_ids := self._list_logged_commits(call.thread_id):
+        while True:
+            failure, session_ids = None, []
+            try:
+                if not (session_ids := self._list_logged_commits(call.thread_id)):
+                    return []
+            except QueryError as error:
+                # The rotating statement can hold a lock that the query needs, as SET binlog_checksum does.
+                if self._server.may_shut_down or not self._server.xa_counter.may_run_statement(
+                    call.thread_id
+                ):
+                    return []
+                failure = error
             # After the repetition of a cancelled call has continued, these commits are in the new file.
             call.check_pending()
             if (duration := time.monotonic() - started_at) >= self._server.settings.rotation_timeout:
-                break
+                if failure:
+                    raise failure
+                return session_ids
             self._server.is_rotation_delayed = True
             time.sleep(min(max(duration / 4, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL))
-        return session_ids
 
-    def _list_logged_commits(self, rotating_thread_id: int, *, is_xa_only: bool = False) -> list[int]:
+    def _list_logged_commits(self, rotating_thread_id: int) -> list[int]:
         """The server assigns a GTID as it logs the commit. One from gtid_next is owned before that."""
         query = "SELECT @@server_uuid, @@global.gtid_owned"
         ((server_uuid, gtid_owned),) = self._server.execute(query, timeout=_QUERY_TIMEOUT)
@@ -68,7 +76,7 @@ class LogRotationHook:
         return [
             session_id
             for session_id, is_waiting, is_xa in rows
-            if is_xa or (not is_xa_only and (is_waiting or origins[session_id].startswith(server_uuid)))
+            if is_xa or is_waiting or origins[session_id].startswith(server_uuid)
         ]
 
     def _end_sessions(self, session_ids: list[int]) -> None:

@@ -1,10 +1,11 @@
 """Keeps a client from seeing the success of an XA COMMIT on a replica, where it gets no acks.
 
 MySQL has no setting that refuses that statement. Every commit waits for the sync of the binary log, so the
-guard suspends that call, and disconnects each client that has just logged a transaction. This costs one query
-for each commit group, so it applies only to the files that are created while the driver asks for it.
+guard suspends that call, and disconnects each client that has just logged a transaction. That needs a query
+only while an XA statement runs. A server starts with the check, and the driver exempts it as a primary.
 """
 
+import functools
 import os
 import threading
 
@@ -12,8 +13,10 @@ from ackctl.engines.mysql.formats.gtid_owners import parse_all_owners
 from ackctl.engines.mysql.syscall_guard.calls import FileCreation
 from ackctl.engines.mysql.syscall_guard.seccomp import SuspendedCall
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
-from ackctl.engines.mysql.syscall_guard.settings import COMMIT_CHECK_FILE_NAME
+from ackctl.engines.mysql.syscall_guard.settings import EXEMPTION_FILE_NAME
 
+_QUERY_TIMEOUT = 10.0
+"""Only the applier waits meanwhile, and a failure kills the server."""
 _OWNERS_QUERY = """
     SELECT @@server_uuid, @@global.gtid_owned FROM DUAL WHERE LOCATE(@@server_uuid, @@global.gtid_owned)
         AND @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled
@@ -33,37 +36,44 @@ class ReplicaCommitHook:
         self._server = server
         self._lock = threading.Lock()
         self._log_descriptor = log_descriptor
-        self._request_path = os.path.join(server.settings.runtime_directory, COMMIT_CHECK_FILE_NAME)
+        self._exemption_path = os.path.join(server.settings.runtime_directory, EXEMPTION_FILE_NAME)
 
     def handle_creation(self, call: FileCreation) -> None:
-        if not (call.is_new_log_file(self._server.settings.log_base) and os.path.exists(self._request_path)):
+        server = self._server
+        if server.may_shut_down or not call.is_new_log_file(server.settings.log_base):
+            return
+        if os.path.exists(self._exemption_path):
             return
         # The server has closed the previous file, but a repeated call finds this one.
         link = f"/proc/{call.thread_id}/fd/{self._log_descriptor}"
         with call.forward_errors(), call.open_file(self._lock) as descriptor:
             if os.path.lexists(link) and not os.path.samefile(link, call.path):
-                self._report_failure(f"the server uses descriptor {self._log_descriptor} for another file")
+                self._kill_server(f"the server uses descriptor {self._log_descriptor} for another file")
             else:
                 call.return_descriptor(descriptor, self._log_descriptor)
 
     def handle_sync(self, call: SuspendedCall) -> None:
-        if self._server.may_shut_down:
+        server = self._server
+        is_managed = server.has_started and not server.may_shut_down
+        if not (is_managed and server.xa_counter.may_run_statement(call.thread_id)):
             return
         try:
             for session_id in self._list_committing_clients():
-                self._server.kill_session(session_id)
+                server.kill_session(session_id)
                 message = f"disconnected session {session_id}, which has ended an XA transaction on a replica"
-                self._server.report_event("commits_disconnected", message)
+                server.report_event("commits_disconnected", message)
         except QueryError as error:
-            self._report_failure(str(error))
+            if not server.may_shut_down:
+                self._kill_server(f"its query has failed: {error}")
 
     def _list_committing_clients(self) -> list[int]:
         """A replica's own UUID is in no transaction that it has received."""
-        for server_uuid, gtid_owned in self._server.execute(_OWNERS_QUERY):
+        execute = functools.partial(self._server.execute, timeout=_QUERY_TIMEOUT)
+        for server_uuid, gtid_owned in execute(_OWNERS_QUERY):
             owners = parse_all_owners(gtid_owned).items()
             if session_ids := tuple(owner for (origin, _), owner in owners if origin.startswith(server_uuid)):
-                return [session_id for (session_id,) in self._server.execute(_CLIENTS_QUERY, session_ids)]
+                return [session_id for (session_id,) in execute(_CLIENTS_QUERY, session_ids)]
         return []
 
-    def _report_failure(self, cause: str) -> None:
-        self._server.report_event("commit_unchecked", f"an XA COMMIT on this replica could succeed: {cause}")
+    def _kill_server(self, cause: str) -> None:
+        self._server.kill(f"an XA COMMIT could succeed without acks on this replica: {cause}")

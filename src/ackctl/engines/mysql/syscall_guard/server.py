@@ -12,6 +12,7 @@ import pymysql
 from pymysql.constants import ER
 
 from ackctl.engines.mysql.syscall_guard.settings import GuardSettings
+from ackctl.engines.mysql.syscall_guard.xa_counter import XaCounter
 
 QUERY_TIMEOUT = 2.0
 MAX_EVENT_COUNT = 32
@@ -45,6 +46,7 @@ class GuardedServer:
         self.is_rotation_delayed = False
         self.agent_deadline = math.inf
         """Until this monotonic time, the agent is known to supervise the server. Its first probe sets it."""
+        self.xa_counter = XaCounter()
         self._pidfd = pidfd
         # The path through a descriptor fits sun_path, however long the runtime directory's path is.
         self._socket_path = f"/proc/self/fd/{runtime_directory}/{settings.server_socket_name}"

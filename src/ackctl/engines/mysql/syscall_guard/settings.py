@@ -18,15 +18,18 @@ SOCKET_NAME = "guard.sock"
 """Each connection sends a probe as one line of JSON, and receives a report."""
 FINAL_REPORT_NAME = "guard-report.json"
 """Empty until the server has exited."""
-COMMIT_CHECK_FILE_NAME = "check-commits"
-"""While it exists, the guard checks the commits in each new file of the binary log."""
+EXEMPTION_FILE_NAME = "skip-commit-check"
+"""Unless it exists, the guard checks the commits in each new file of the binary log."""
+CHECKED_LOG_NAME = "checked-log"
+"""A link to the server's descriptor whose syncs are suspended. It dangles while commits are not checked."""
 FILE_NAMES = (
     THREAD_FILE_NAME,
     FIFO_NAME,
     VERSION_FILE_NAME,
     SOCKET_NAME,
     FINAL_REPORT_NAME,
-    COMMIT_CHECK_FILE_NAME,
+    EXEMPTION_FILE_NAME,
+    CHECKED_LOG_NAME,
 )
 
 

@@ -1,0 +1,32 @@
+"""Exempts a primary from the guard's check of commits, with which every server starts.
+
+The guard chooses for each file of the binary log, so a change needs a rotation.
+"""
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.syscall_guard.settings import CHECKED_LOG_NAME, EXEMPTION_FILE_NAME
+
+
+async def enable_check(session: Session, context: InstanceContext) -> None:
+    """Call before the server receives a transaction, which may be an XA PREPARE."""
+    (context.runtime_directory / EXEMPTION_FILE_NAME).unlink(missing_ok=True)
+    # A server without the guard has no link.
+    if (link := context.runtime_directory / CHECKED_LOG_NAME).is_symlink() and not link.exists():
+        await session.execute("FLUSH LOCAL BINARY LOGS")
+
+
+async def enable_check_on_replica(session: Session, context: InstanceContext) -> None:
+    """Call before the gate opens, because an interrupted promotion can have disabled the check."""
+    if await session.read_value(
+        "SELECT @@global.super_read_only AND NOT @@global.rpl_semi_sync_source_enabled"
+    ):
+        await enable_check(session, context)
+
+
+async def disable_check(session: Session, context: InstanceContext) -> None:
+    """Call before the server becomes writable, after which a waiting commit could block the rotation."""
+    is_enabled = (context.runtime_directory / CHECKED_LOG_NAME).exists()
+    if is_enabled and await session.read_value("SELECT @@global.super_read_only"):
+        (context.runtime_directory / EXEMPTION_FILE_NAME).touch()
+        await session.execute("FLUSH LOCAL BINARY LOGS")
