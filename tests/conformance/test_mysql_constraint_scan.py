@@ -23,6 +23,6 @@ async def test_rows_read_by_the_scan_grow_linearly_with_the_constraints(series_c
             "; ".join(f"CREATE TABLE app.t{index} (a INT, CHECK (a > 0), CHECK (a < 9))" for index in indexes)
         )
         previous_count = await count_reads()
-        assert await DependentTableScan().list_warnings(control) == []
+        assert await DependentTableScan(primary.engine.suspect_file).list_warnings(control) == []
         read_counts.append(await count_reads() - previous_count)
     assert read_counts[1] < 5 * read_counts[0]
