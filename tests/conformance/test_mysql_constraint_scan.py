@@ -2,8 +2,6 @@
 
 import pytest
 
-from ackctl.engines.mysql.checks.dependent_tables import DependentTableScan
-
 pytestmark = pytest.mark.mysql
 
 
@@ -11,6 +9,7 @@ async def test_rows_read_by_the_scan_grow_linearly_with_the_constraints(series_c
     (primary,) = await series_cluster.start_members(0, ack_count=None)
     primary.engine._connection.maintenance.cancel_tasks()
     control = primary.engine._connection.control
+    scan = primary.engine._connection.maintenance.dependent_tables
 
     async def count_reads():
         async with control.acquire() as session:
@@ -23,6 +22,6 @@ async def test_rows_read_by_the_scan_grow_linearly_with_the_constraints(series_c
             "; ".join(f"CREATE TABLE app.t{index} (a INT, CHECK (a > 0), CHECK (a < 9))" for index in indexes)
         )
         previous_count = await count_reads()
-        assert await DependentTableScan(primary.engine.suspect_file).list_warnings(control) == []
+        assert await scan.list_warnings(control) == []
         read_counts.append(await count_reads() - previous_count)
     assert read_counts[1] < 5 * read_counts[0]

@@ -67,6 +67,29 @@ async def test_status_names_each_table_that_stores_a_value_of_the_session(series
 
 
 @pytest.mark.mysql
+async def test_requested_scan_finds_a_new_table_and_suspects_a_converted_one(series_cluster, monkeypatch):
+    monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 3600)
+    (primary,) = await series_cluster.start_members(0, ack_count=None)
+
+    async def scan_tables(number):
+        primary.engine.request_table_scan(number)
+        status = await primary.wait_for_status(lambda status: status.table_scan_number == number)
+        return status.nondeterministic_tables
+
+    assert await scan_tables(1) == set()
+    for name in ("converted", "dropped"):
+        await primary.execute_as_root(
+            f"CREATE TABLE app.{name} (id INT, share FLOAT AS (id / 3) STORED) TABLESPACE innodb_system"
+        )
+    assert await scan_tables(2) == {"app.converted", "app.dropped"}
+    await primary.execute_as_root("ALTER TABLE app.converted MODIFY share FLOAT; DROP TABLE app.dropped")
+    # A new connection has as little state as a new agent.
+    await primary.engine.connect()
+    assert await scan_tables(3) == set()
+    assert [suspect.table for suspect in primary.engine.suspect_file.suspects] == ["app.converted"]
+
+
+@pytest.mark.mysql
 async def test_administrator_cannot_log_statements_on_a_temporary_table(mysql_cluster):
     """A restart drops the applier's temporary tables, and no event says that a table is temporary."""
     primary, replica = await mysql_cluster.start_members(1, ack_count=None)

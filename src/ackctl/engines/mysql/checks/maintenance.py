@@ -87,7 +87,7 @@ class Maintenance:
         self._tasks: dict[str, PeriodicTask] = {}
         self._numbering_check: UnguardedNumberingCheck | None = None
         self._suspect_file = suspect_file
-        self.dependent_tables = DependentTableScan(suspect_file)
+        self.dependent_tables = DependentTableScan(context.runtime_directory, suspect_file)
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
