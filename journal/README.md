@@ -44,6 +44,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [The guard at the store writer](decisions/guard-at-the-writer.md)
 - [How the checker knows who held a write](decisions/history-checker.md)
 - [Open sessions read stale rows while a hung volume blocked the agent](decisions/hung-volume-watchdog.md)
+- [Open sessions read stale rows while an instance's monitor was blocked](decisions/fallback-supervision.md)
 - [Identity and recovery](decisions/identity-and-recovery.md)
 - [The agent's idle CPU time](decisions/idle-cpu.md)
 - [Finding an older data volume by InnoDB's own GTIDs](decisions/innodb-gtids-after-a-crash.md)

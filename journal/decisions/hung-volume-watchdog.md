@@ -36,7 +36,7 @@ from each of K ackers within 2 s (`tcpi_last_ack_recv`), which heartbeats provid
 
 ## What stays
 
-A server without a guard has no watchdog. A server on a healthy volume, whose agent is blocked by another server's volume, is one without an agent: only its successor closes its gate, over the network.
+A server without a guard, or on a healthy volume, is left to [the agent's fallback](fallback-supervision.md).
 The guard's own code must not be on the hung volume, and a file system without `O_TMPFILE` or `O_DIRECT` is probed only as far as the `open`.
 
 **Tests.** `tests/conformance/test_mysql_hung_volume.py`.
