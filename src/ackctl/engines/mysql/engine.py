@@ -64,7 +64,14 @@ from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list,
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.fallback_control import MysqlFallbackControl
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
-from ackctl.engines.mysql.replica import damaged_relay_log, filters, no_ops, replication, unsynced
+from ackctl.engines.mysql.replica import (
+    commit_check,
+    damaged_relay_log,
+    filters,
+    no_ops,
+    replication,
+    unsynced,
+)
 from ackctl.engines.mysql.replica.delay import DELAY_SETTING, remove_delay
 from ackctl.engines.mysql.replica.readers import ReaderDrain
 from ackctl.engines.mysql.server import initialization, log_directories
@@ -443,7 +450,7 @@ class MysqlEngine(Engine):
             if not is_open:
                 await ack_receiver.disconnect_foreign_ackers(session, self._thread_cache, self._find_pid())
             else:
-                await self._connection.maintenance.commit_check.reconcile_check(session, is_gate_opening=True)
+                await commit_check.enable_check_on_replica(session, self.context)
             await gate.set_offline_mode(session, is_enabled=not is_open)
             if self._keeps_readers:
                 await session.execute("SET GLOBAL read_only = OFF")
@@ -533,6 +540,7 @@ class MysqlEngine(Engine):
             await self._connection.maintenance.events.prepare_promotion(session)
             await replication.discard_partial_transaction(session)
             await replication.prepare_channel(session, self.context)
+            await commit_check.disable_check(session, self.context)
             self._keeps_readers = True
             await session.execute("SET GLOBAL super_read_only = OFF")
             await remote_gate.ensure_fence_account(session, self.context)
@@ -554,6 +562,7 @@ class MysqlEngine(Engine):
                 )
             else:
                 await replication.prepare_channel(session, self.context)
+                await commit_check.disable_check(session, self.context)
                 # This also clears super_read_only.
                 await session.execute("SET GLOBAL read_only = OFF")
             self._keeps_readers = False

@@ -19,7 +19,6 @@ from ackctl.engines.mysql.checks.foreign_keys import ForeignKeyCheck
 from ackctl.engines.mysql.checks.omitted_data import OmittedDataScan
 from ackctl.engines.mysql.checks.periodic import PeriodicTask
 from ackctl.engines.mysql.checks.redo_log import ensure_redo_log
-from ackctl.engines.mysql.checks.replica_commits import ReplicaCommitCheck
 from ackctl.engines.mysql.checks.tablespaces import TablespaceCheck
 from ackctl.engines.mysql.checks.temporary_space import check_temporary_space
 from ackctl.engines.mysql.checks.unguarded_numbering import UnguardedNumberingCheck
@@ -91,7 +90,6 @@ class Maintenance:
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
-        self.commit_check = ReplicaCommitCheck(context)
         self.buffer_pool = BufferPool(session)
         self.backlog_tuner = BacklogTuner(session, process.find_process)
         self.commit_reader = commit_reader

@@ -196,8 +196,7 @@ async def is_receiver_without_password(session: Session) -> bool:
 
 
 async def prepare_channel(session: Session, context: InstanceContext) -> None:
-    """Call before a primary becomes writable. An idle applier shortens its later demotion."""
-    await commit_check.disable_check(session, context)
+    """Start an idle applier on a primary that has no channel, which shortens its later demotion."""
     if await read_channel(session) is None:
         await set_source(session, context, None, acking=False)
 
