@@ -85,6 +85,22 @@ async def test_successor_that_lacks_an_observed_transaction_does_not_continue_th
     assert (await wait_for_successor(agent, first)).continued_incarnations == ()
 
 
+async def test_rollback_during_the_start_ends_the_continuity(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    first, instance = agent.observations[REPLICA].incarnation, agent.host.instances[REPLICA]
+    snapshot_identity = instance.position_file.current.continuity.token_identity
+    start = type(instance.engine).start
+
+    async def roll_back_and_start(engine):
+        # Only a block-level rollback restores a change time.
+        monkeypatch.setattr(log_continuity, "_read_token_identity", lambda _: snapshot_identity)
+        await start(engine)
+
+    monkeypatch.setattr(type(instance.engine), "start", roll_back_and_start)
+    agent.signal_process(REPLICA, signal.SIGKILL)
+    assert (await wait_for_successor(agent, first)).continued_incarnations == ()
+
+
 async def test_process_that_ended_during_a_long_absence_of_the_agent_is_not_continued(agent, monkeypatch):
     await agent.create_cluster(REPLICA)
     first = agent.observations[REPLICA].incarnation

@@ -1,6 +1,7 @@
 """The agent's HTTP routes."""
 
 import functools
+import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -22,6 +23,7 @@ from ackctl.agent.takeover.routes import ImportRoutes
 from ackctl.agent.verification.routes import RowRoutes
 from ackctl.config.mysql_options import OPTION_CHECK_PATH
 from ackctl.engines.interface import get_wall_time
+from ackctl.protocol.clock_exchange import RestoreDetector
 from ackctl.protocol.recovery.inventory import InventoryEntry
 from ackctl.transport.headers import AGENT_ID_HEADER
 from ackctl.transport.server import create_application, start_server
@@ -33,9 +35,10 @@ class AgentRoutes:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._id_headers = {AGENT_ID_HEADER: host.agent_id}
+        self._restore_detector = RestoreDetector(secrets.randbits(63))
 
     async def serve_stream(self, request: web.Request) -> web.StreamResponse:
-        return await ControllerStream(self._host).serve(request)
+        return await ControllerStream(self._host, self._restore_detector).serve(request)
 
     async def list_instances(self, request: web.Request) -> web.Response:
         return web.Response(

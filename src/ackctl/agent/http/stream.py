@@ -9,8 +9,10 @@ import structlog
 from aiohttp import WSCloseCode, WSMsgType, web
 
 from ackctl.agent.replica.controller_probe import ControllerProbe
+from ackctl.agent.replica.received_log import record_restore
 from ackctl.agent.supervision.host import Host, InvalidMessageError
 from ackctl.agent.timing import align_poll_interval, wait_for_event
+from ackctl.protocol.clock_exchange import TOKEN_INTERVAL, ClockReading, RestoreDetector, decode_reading
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.messages import (
@@ -33,11 +35,17 @@ _decoder: msgspec.msgpack.Decoder[ControllerMessage] = msgspec.msgpack.Decoder(C
 log = structlog.get_logger()
 
 
+def _read_hardware_clock() -> float:
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+
+
 class ControllerStream:
     """Holds at most one unsent observation per instance, so a slow controller costs bounded memory."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, restore_detector: RestoreDetector) -> None:
         self._host = host
+        self._restore_detector = restore_detector
+        self._token_due_at = 0.0
         self._socket = web.WebSocketResponse(
             autoping=False, compress=False, heartbeat=PING_INTERVAL, timeout=1.0
         )
@@ -71,6 +79,8 @@ class ControllerStream:
                     raise InvalidMessageError(f"frame type={frame.type.name}; expected BINARY")
                 elif frame.data == LEASE_PROBE:
                     self._probe.record_answer()
+                elif reading := decode_reading(frame.data):
+                    self._handle_reading(reading)
         except (msgspec.DecodeError, InvalidMessageError) as error:
             log.warning("invalid_message", error=str(error))
             reason = str(error).encode("ascii", "replace")[:MAX_CLOSE_REASON_LENGTH]
@@ -81,6 +91,12 @@ class ControllerStream:
             self._host.disk.listeners.discard(self._has_pending_report.set)
             sender.cancel()
         return self._socket
+
+    def _handle_reading(self, reading: ClockReading) -> None:
+        if evidence := self._restore_detector.add_reading(reading, _read_hardware_clock()):
+            self._token_due_at = 0.0
+            for instance in self._host.instances.values():
+                record_restore(instance, evidence)
 
     def _handle_message(self, message: ControllerMessage) -> None:
         if isinstance(message, Subscribe):
@@ -129,3 +145,6 @@ class ControllerStream:
                 await self._socket.send_bytes(msgspec.msgpack.encode(report))
                 if self._probe.take_ping(time.monotonic()):
                     await self._socket.ping(LEASE_PROBE)
+                if (now := _read_hardware_clock()) >= self._token_due_at:
+                    self._token_due_at = now + TOKEN_INTERVAL
+                    await self._socket.ping(self._restore_detector.create_token(now).encode())

@@ -4,6 +4,8 @@ import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.log_volumes import list_instance_files, load_layout
 from ackctl.engines.process_identity import BOOT_ID_PATH
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import LogContinuity, find_predecessors
@@ -16,15 +18,12 @@ def _read_token_identity(token_path: Path) -> str:
     return f"{BOOT_ID_PATH.read_text().strip()}:{status.st_dev}:{status.st_ino}:{status.st_ctime_ns}"
 
 
-def continue_log(
-    previous: LogContinuity | None,
-    incarnation: str,
-    data_directory: Path,
-    held_set: GtidSet = EMPTY_GTID_SET,
-    relay_log_set: GtidSet = EMPTY_GTID_SET,
-    log_token_paths: Sequence[Path] = (),
-) -> LogContinuity:
-    """Renew the token for `incarnation`, whose first status has these sets. Each log directory has a part."""
+def list_log_token_paths(context: InstanceContext) -> list[Path]:
+    return list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
+
+
+def renew_token(data_directory: Path, log_token_paths: Sequence[Path]) -> tuple[str, str]:
+    """Return its identity before and after, or "" after an error. Each log directory has a part."""
     token_paths = (data_directory / TOKEN_FILE_NAME, *log_token_paths)
     found_identity = new_identity = ""
     with contextlib.suppress(OSError):
@@ -33,5 +32,18 @@ def continue_log(
         for path in token_paths:
             path.touch()
         new_identity = " ".join(map(_read_token_identity, token_paths))
+    return found_identity, new_identity
+
+
+def continue_log(
+    previous: LogContinuity | None,
+    incarnation: str,
+    data_directory: Path,
+    held_set: GtidSet = EMPTY_GTID_SET,
+    relay_log_set: GtidSet = EMPTY_GTID_SET,
+    log_token_paths: Sequence[Path] = (),
+) -> LogContinuity:
+    """Renew the token for `incarnation`, whose first status has these sets."""
+    found_identity, new_identity = renew_token(data_directory, log_token_paths)
     predecessors = find_predecessors(previous, found_identity, held_set, relay_log_set)
     return LogContinuity(incarnation, predecessors, new_identity)

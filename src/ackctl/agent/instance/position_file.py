@@ -18,10 +18,8 @@ from msgspec.structs import replace
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import (
     LogContinuity,
-    RelayLogEnd,
     expire_continuity,
     interrupt_continuity,
-    verify_relay_log_end,
 )
 
 RUNTIME_DIRECTORY_VARIABLE = "RUNTIME_DIRECTORY"
@@ -47,6 +45,8 @@ class PositionFile:
             name = hashlib.sha256(bytes(self._path)).hexdigest()[:16]
             self._path = Path(runtime_directory.partition(":")[0], f"{name}-{FILE_NAME}")
         self._size = 0
+        self.may_be_restored = False
+        """It stays set until the next status, which can be the first of an incarnation."""
         self.current = default
         with contextlib.suppress(OSError, msgspec.DecodeError):
             content = self._path.read_bytes()
@@ -61,10 +61,6 @@ class PositionFile:
     def expire_continuity(self) -> None:
         if continuity := self.current.continuity:
             self.current = replace(self.current, continuity=expire_continuity(continuity, read_uptime()))
-
-    def verify_relay_log_end(self, end: RelayLogEnd | None) -> None:
-        if continuity := self.current.continuity:
-            self.current = replace(self.current, continuity=verify_relay_log_end(continuity, end))
 
     def save(self, **changes: Any) -> None:
         """If the write fails, the next agent finds no position, and so claims no continuity."""

@@ -5,25 +5,30 @@ MySQL deletes the relay log on RESET REPLICA, and on a change of the source whil
 
 import asyncio
 import contextlib
+import time
 
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME, continue_log
+from ackctl.agent.instance.log_continuity import continue_log, list_log_token_paths, renew_token
 from ackctl.agent.instance.position_file import read_uptime
 from ackctl.agent.peers import PeerError
 from ackctl.engines.backlog_file import clear_backlog, read_backlog
 from ackctl.engines.interface import EngineError
-from ackctl.engines.log_volumes import list_instance_files, load_layout
+from ackctl.protocol.clock_exchange import RestoreEvidence
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.continuity import (
     LogContinuity,
+    assume_restore,
     bound_unknown_loss,
     expect_discard,
+    has_clock_stepped,
     needs_restart,
+    replace_token,
     should_discard_relay_log,
     update_continuity,
+    verify_relay_log_end,
 )
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.observation import InstanceState, Observation
@@ -38,6 +43,7 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         previous = replace(previous, logged_set=previous.logged_set | backlog)
     if previous is None or previous.incarnation != status.incarnation:
         previous = await _renew_tokens(instance, previous, status)
+    previous = _check_restore(instance, previous, status)
     continuity = update_continuity(previous, status, read_uptime())
     instance.position_file.save(continuity=continuity)
     if backlog:
@@ -50,7 +56,45 @@ async def track_received_log(instance: Instance, status: EngineStatus) -> None:
         instance.add_notice("relay_log_discarded", "it may have lost received transactions")
     if needs_restart(continuity, instance.configuration.role):
         await instance.engine.stop()
-        raise EngineError("the process was stopped, because it has discarded its relay log")
+        raise EngineError("the process was stopped, because it may lack transactions that it has received")
+
+
+def _check_restore(instance: Instance, continuity: LogContinuity, status: EngineStatus) -> LogContinuity:
+    # The rounding keeps an unchanged position from being written with every status.
+    clock_offset = round(time.time() - time.monotonic(), 1)
+    if has_clock_stepped(continuity, clock_offset) and status.is_read_only and status.ack_count is None:
+        _add_restore_notice(instance, "its wall clock has jumped forward")
+        instance.position_file.may_be_restored = True
+    if instance.position_file.may_be_restored:
+        continuity, instance.position_file.may_be_restored = assume_restore(continuity), False
+    return replace(continuity, clock_offset=clock_offset)
+
+
+def _add_restore_notice(instance: Instance, cause: str) -> None:
+    instance.add_notice("machine_restored", f"its machine may have been restored from a snapshot: {cause}")
+
+
+def record_restore(instance: Instance, evidence: RestoreEvidence) -> None:
+    """A primary has acked nothing, and would be stopped. It is therefore affected only by a proof."""
+    configuration, position_file = instance.state_file.current.configuration, instance.position_file
+    is_exempt = isinstance(configuration.role, PrimaryRole) and evidence is not RestoreEvidence.UNKNOWN_TOKEN
+    if configuration.is_supervised and not is_exempt:
+        _add_restore_notice(instance, evidence.value)
+        position_file.may_be_restored = True
+        if continuity := position_file.current.continuity:
+            position_file.save(continuity=assume_restore(continuity))
+        instance.wake_up()
+
+
+async def verify_log_before_start(instance: Instance) -> None:
+    """The relay log reveals a rollback before the renewal of the token, and the token a later one."""
+    context, position_file = instance.engine.context, instance.position_file
+    if position_file.current.continuity is None:
+        return
+    identities = await asyncio.to_thread(renew_token, context.data_directory, list_log_token_paths(context))
+    end = await instance.engine.measure_relay_log_end()
+    if continuity := position_file.current.continuity:
+        position_file.save(continuity=verify_relay_log_end(replace_token(continuity, *identities), end))
 
 
 async def _renew_tokens(
@@ -60,9 +104,6 @@ async def _renew_tokens(
     while True:
         if instance.token_renewal is None:
             context = instance.engine.context
-            token_paths = list_instance_files(
-                context, load_layout(context.runtime_directory), TOKEN_FILE_NAME
-            )
             instance.token_renewal = asyncio.create_task(
                 asyncio.to_thread(
                     continue_log,
@@ -71,7 +112,7 @@ async def _renew_tokens(
                     context.data_directory,
                     status.held_set,
                     status.relay_log_set,
-                    token_paths,
+                    list_log_token_paths(context),
                 )
             )
         await asyncio.wait([renewal := instance.token_renewal])

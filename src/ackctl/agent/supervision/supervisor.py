@@ -13,6 +13,7 @@ from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, 
 from ackctl.agent.primary.gate_closure import close_gate
 from ackctl.agent.provisioning.donor_keys import fetch_donor_keys
 from ackctl.agent.provisioning.provisioner import provision_instance
+from ackctl.agent.replica.received_log import verify_log_before_start
 from ackctl.agent.storage.errant_export import export_errant_transactions
 from ackctl.agent.storage.final_status import read_final_status
 from ackctl.agent.storage.log_readers import read_final_log_set
@@ -178,7 +179,7 @@ class Supervisor:
         await fetch_donor_keys(instance)
         # A preparatory run receives nothing, and the relay log was verified before it.
         if not instance.engine.has_finished_preparatory_run():
-            instance.position_file.verify_relay_log_end(await instance.engine.measure_relay_log_end())
+            await verify_log_before_start(instance)
         try:
             await instance.engine.start()
         except OPERATION_ERRORS as error:

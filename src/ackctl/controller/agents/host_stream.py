@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import secrets
 import ssl
 import time
 from collections.abc import Mapping, Set
@@ -12,6 +13,7 @@ import msgspec
 import structlog
 
 from ackctl.controller.clock import RunningClock
+from ackctl.protocol.clock_exchange import ClockReading, Token, decode_token
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.messages import (
@@ -32,6 +34,7 @@ MAX_RECONNECT_DELAY = 0.5
 OUTDATED_REPORT_LIFETIME = 30.0
 """Seconds for which a host stays outdated without a report, which covers the restart that upgrades it."""
 
+_RUN_ID = secrets.randbits(63)
 _DECODER = msgspec.msgpack.Decoder(Report)
 logger = structlog.get_logger()
 
@@ -88,6 +91,8 @@ class HostStream:
         self._last_error = "no report"
         self._outdated_until = -math.inf
         self._report_expires_at = math.inf
+        self._token = Token()
+        """The agent's last one. It outlives the connection, which a restore of that machine breaks."""
 
     @property
     def is_report_overdue(self) -> bool:
@@ -174,11 +179,15 @@ class HostStream:
             self._request_subscription_update()
             sender = asyncio.create_task(self._send_messages(socket))
             try:
+                await self._send_reading(socket)
                 async for frame in socket:
                     if frame.type is aiohttp.WSMsgType.BINARY:
                         self._handle_report(_DECODER.decode(frame.data))
                     elif frame.type is not aiohttp.WSMsgType.PING:
                         break
+                    elif token := decode_token(frame.data):
+                        self._token = token
+                        self._has_output.set()
                     elif frame.data != LEASE_PROBE or self._listener.holds_lease():
                         await socket.pong(frame.data)
             finally:
@@ -188,12 +197,19 @@ class HostStream:
             # The repr of aiohttp's errors includes the request headers, and thus the token.
             self._last_error = f"{type(error).__name__}: {error}"
 
+    async def _send_reading(self, socket: aiohttp.ClientWebSocketResponse[bool]) -> None:
+        """The agent must notice a restore before it confirms a message, and before its token is replaced."""
+        now = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+        await socket.pong(ClockReading(_RUN_ID, now, self._token).encode())
+
     async def _send_messages(self, socket: aiohttp.ClientWebSocketResponse[bool]) -> None:
         try:
             while True:
                 await self._has_output.wait()
                 self._has_output.clear()
-                for message in self._take_messages():
+                messages = self._take_messages()
+                await self._send_reading(socket)
+                for message in messages:
                     await socket.send_bytes(msgspec.msgpack.encode(message))
         except (aiohttp.ClientError, OSError):
             await socket.close()

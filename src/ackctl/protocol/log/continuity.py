@@ -4,7 +4,8 @@ An ack follows the write to the operating system, so it survives the process. It
 restore or a discarded relay log. The agent's *token*, a file whose identity no reboot or copy preserves,
 reveals the first two. A snapshot that is rolled back in place keeps the token. The last observed position
 reveals it, and so does the size that the process's guard saw it write. A log is therefore continued only if
-its agent has seen the process exit, and has had its files until the next start.
+its agent has seen the process exit, and has had its files until the next start. A snapshot with the machine's
+memory restores all of that, so any sign of one counts as a loss of unknown size.
 """
 
 from msgspec import Struct
@@ -16,6 +17,8 @@ from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.timeouts import TIMEOUTS
 
 MAX_PREDECESSOR_COUNT = 8
+MAX_CLOCK_STEP = 1.0
+"""Seconds. A restored machine corrects its wall clock by the age of the snapshot."""
 
 
 class LogContinuity(Struct, frozen=True):
@@ -31,11 +34,13 @@ class LogContinuity(Struct, frozen=True):
     relay_log_set: GtidSet = EMPTY_GTID_SET
     """What its relay log had then, if it went on to ack more."""
     has_unknown_loss: bool = False
-    """It has discarded its relay log, to which it may have added transactions after the last observation."""
+    """It may have lost transactions that no observation had, by a discard of its relay log or a restore."""
     observed_at: float = 0.0
     """The time of that observation, in seconds since the boot."""
     is_outdated: bool = False
     """The process may have received more than `logged_set`, and its files may have changed unnoticed."""
+    clock_offset: float | None = None
+    """The wall clock minus the monotonic one at the last observation."""
 
     @property
     def has_loss(self) -> bool:
@@ -78,6 +83,15 @@ def update_continuity(continuity: LogContinuity, status: EngineStatus, now: floa
     )
 
 
+def has_clock_stepped(continuity: LogContinuity, clock_offset: float) -> bool:
+    return continuity.clock_offset is not None and clock_offset - continuity.clock_offset > MAX_CLOCK_STEP
+
+
+def assume_restore(continuity: LogContinuity) -> LogContinuity:
+    """The process may have acked anything after the snapshot, so only its source can bound the loss."""
+    return replace(continuity, has_unknown_loss=True)
+
+
 def expect_discard(continuity: LogContinuity, unapplied_set: GtidSet, role: Role) -> LogContinuity:
     """The agent itself discards the relay log, with the receiver stopped, so the loss is known.
 
@@ -106,6 +120,12 @@ def expire_continuity(continuity: LogContinuity, now: float) -> LogContinuity:
     """Call when the agent finds that the process has ended."""
     is_outdated = now - continuity.observed_at > TIMEOUTS.max_unobserved_duration
     return interrupt_continuity(continuity) if is_outdated else continuity
+
+
+def replace_token(continuity: LogContinuity, found_identity: str, new_identity: str) -> LogContinuity:
+    """Call before `verify_relay_log_end`. A later rollback to an earlier snapshot restores the old token."""
+    is_intact = found_identity == continuity.token_identity and new_identity != found_identity
+    return replace(continuity, token_identity=new_identity if is_intact else "")
 
 
 def verify_relay_log_end(continuity: LogContinuity, end: RelayLogEnd | None) -> LogContinuity:
