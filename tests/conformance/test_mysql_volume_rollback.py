@@ -25,13 +25,16 @@ STATEMENTS_WITHOUT_ROWS = """
     ANALYZE TABLE app.t; FLUSH PRIVILEGES; FLUSH TABLES; DROP TABLE IF EXISTS app.absent;
     CREATE TABLE IF NOT EXISTS app.t (id INT); CREATE DATABASE IF NOT EXISTS app;
     DROP DATABASE IF EXISTS absent;
-    DROP USER IF EXISTS absent; DROP VIEW IF EXISTS app.absent; DROP PROCEDURE IF EXISTS app.absent;
+    DROP VIEW IF EXISTS app.absent; DROP PROCEDURE IF EXISTS app.absent;
     DROP TRIGGER IF EXISTS app.absent; DROP EVENT IF EXISTS app.absent; ALTER TABLE app.t DISABLE KEYS;
     ALTER TABLE app.t DISABLE KEYS, ALGORITHM = INPLACE;
-    ALTER TABLE app.t; CREATE USER IF NOT EXISTS app; REPAIR TABLE app.t;
-    USE app; GRANT USAGE ON *.* TO app; SET DEFAULT ROLE NONE TO app;
+    ALTER TABLE app.t; REPAIR TABLE app.t;
     XA START 'empty'; XA END 'empty'; XA PREPARE 'empty'; XA COMMIT 'empty';
     SET gtid_next = 'aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1'; BEGIN; COMMIT
+"""
+ACCOUNT_NO_OPS = """
+    DROP USER IF EXISTS absent; CREATE USER IF NOT EXISTS app;
+    USE app; GRANT USAGE ON *.* TO app; SET DEFAULT ROLE NONE TO app
 """
 PREPARATION = "XA START '{0}'; INSERT INTO app.t VALUES (); XA END '{0}'; XA PREPARE '{0}'"
 
@@ -126,6 +129,27 @@ def require_undecided_copy(server):
     (suspect,) = server.engine.suspect_file.suspects
     assert suspect.table is None and suspect.blocks_promotion and suspect.doubts_reporter
     assert server.engine.has_data_files()
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_account_statement_without_a_stored_gtid_proves_nothing(
+    series_cluster, tmp_path, is_rolled_back
+):
+    server = await start_server(series_cluster, log_bin="../logs/binlog")
+    await server.execute_as_root("CREATE USER leaver")
+    await server.restart_process()
+    assert server.engine.suspect_file.suspects == ()
+    await server.promote(None)
+    await take_snapshot(server, server.context.data_directory, tmp_path / "snapshot")
+    if is_rolled_back:
+        await server.execute_as_root("DROP USER leaver")
+        await crash_and_restore(server, server.context.data_directory, tmp_path / "snapshot")
+    else:
+        await server.execute_as_root(ACCOUNT_NO_OPS)
+        await server.engine.stop()
+    await server.start_process()
+    assert await server.execute_as_root("SELECT COUNT(*) FROM mysql.user WHERE user = 'leaver'") == 1
+    require_undecided_copy(server)
 
 
 async def test_power_loss_during_the_recovery_keeps_the_copy(series_cluster):

@@ -14,7 +14,7 @@ from tests.support.engine_cluster import get_result
 WORKER_COUNT = 4
 
 
-async def compare_copies(copy, reference, primary, *tables):
+async def compare_copies(copy, reference, primary, *tables, **options):
     """Return the final report. As in the agent, a comparison that gives up is continued by a new one."""
     checkpoint = Checkpoint.create(copy.name, "", number=1, table_names=tables)
     primary_uuid = (await primary.engine.read_status()).incarnation
@@ -24,7 +24,7 @@ async def compare_copies(copy, reference, primary, *tables):
             hashers = copy.engine.get_row_hasher(), reference.engine.get_row_hasher()
             try:
                 names = {"reference_name": reference.name, "primary_uuid": primary_uuid}
-                return await Comparison(job, checkpoint, *hashers, **names).run()
+                return await Comparison(job, checkpoint, *hashers, **names, **options).run()
             except EngineError as error:
                 print(f"the comparison is repeated: {error}")
                 await asyncio.sleep(0.1)

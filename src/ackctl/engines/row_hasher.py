@@ -113,6 +113,10 @@ class RowHasher(ABC):
     async def list_tables(self) -> list[TableEntry]:
         """Return the user's tables, followed by their secondary indexes."""
 
+    def list_account_tables(self) -> list[TableEntry]:
+        """Return the tables that `list_tables` omits, because an adopted server can have local accounts."""
+        return []
+
     @abstractmethod
     async def open_reader(self) -> RowReader: ...
 

@@ -82,7 +82,14 @@ class Comparison:
         reference_name: str,
         primary_uuid: str,
         get_share: Callable[[], float] = lambda: 1.0,
+        includes_accounts: bool = False,
     ) -> None:
+        self._account_tables = [
+            entry
+            for entry in own.list_account_tables()
+            if entry.table.full_name in checkpoint.table_names
+            or (includes_accounts and not checkpoint.table_names)
+        ]
         self._job = job
         self._checkpoint = checkpoint
         self._own = own
@@ -105,7 +112,8 @@ class Comparison:
                 await self._run_lanes()
             else:
                 try:
-                    checkpoint.begin_pass(await self._own.list_tables(), await self._reference.list_tables())
+                    entries = [*self._account_tables, *await self._own.list_tables()]
+                    checkpoint.begin_pass(entries, await self._reference.list_tables())
                 except tuple(_FINAL_STATES) as error:
                     checkpoint.finish(_FINAL_STATES[type(error)], f"the list of tables: {error}")
             self._update_progress()

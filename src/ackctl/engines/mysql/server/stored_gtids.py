@@ -53,17 +53,18 @@ _EXAMINED_EVENT_COUNT = 3
 _MAX_UNREADABLE_COUNT = 10
 """Each search that fails can read a whole log file."""
 _XID_PATTERN = re.compile(r"/\* xid=\d+ \*/\Z")
-_POSSIBLE_NO_OP_PATTERN = re.compile(
-    r"(?i)(?:^|` ; )(?:GRANT|REVOKE|SET|(?:CREATE|ALTER|DROP|RENAME) (?:USER|ROLE))\b|\b(?:DIS|EN)ABLE KEYS\b"
+_ACCOUNT_PATTERN = re.compile(
+    r"(?i)(?:^|` ; )(?:GRANT|REVOKE|SET|(?:CREATE|ALTER|DROP|RENAME) (?:USER|ROLE))\b"
 )
-"""These have an XID, but InnoDB stores no GTID for one that changes nothing."""
+_KEYS_PATTERN = re.compile(r"(?i)\b(?:DIS|EN)ABLE KEYS\b")
+"""Both kinds have an XID, but InnoDB stores no GTID for a statement that changes nothing."""
 _PAGE_FILES_REASON = (
     "it has crashed with its redo log or undo files on another volume, which may have been rolled back"
 )
 """A redo log that is newer than the data files skips changes of any page, which no GTID shows."""
 _UNDECIDED_REASON = (
-    "InnoDB has no GTID for its last logged transactions, and an interrupted recovery or an unreadable log "
-    "does not show whether its data volume was rolled back"
+    "InnoDB has no GTID for its last logged transactions, and nothing shows whether its data volume was "
+    "rolled back: they are account statements or unreadable, or its recovery was interrupted"
 )
 
 
@@ -78,6 +79,8 @@ class _Kind(Enum):
     XA = "xa"
     WITHOUT_GTID = "without_gtid"
     """InnoDB need not store its GTID, as for FLUSH or an empty transaction."""
+    ACCOUNT = "account"
+    """Without a stored GTID, it has either changed nothing or been lost."""
     UNREADABLE = "unreadable"
     """Its GTID has a tag, or the key of its log is on a key server."""
 
@@ -114,8 +117,10 @@ def _classify_transaction(events: list[Row]) -> _Kind:
         return _Kind.WITHOUT_GTID if second.startswith("XA END") else _Kind.XA
     if not first or (first.startswith("BEGIN") and second != "COMMIT"):
         return _Kind.INTERNAL
-    may_be_no_op = _POSSIBLE_NO_OP_PATTERN.search(" ".join(split_tokens(first)))
-    return _Kind.INTERNAL if _XID_PATTERN.search(first) and not may_be_no_op else _Kind.WITHOUT_GTID
+    statement = " ".join(split_tokens(first))
+    if not _XID_PATTERN.search(first) or _KEYS_PATTERN.search(statement):
+        return _Kind.WITHOUT_GTID
+    return _Kind.ACCOUNT if _ACCOUNT_PATTERN.search(statement) else _Kind.INTERNAL
 
 
 class StoredGtidCheck:
@@ -226,9 +231,11 @@ class StoredGtidCheck:
         """Call before the first status. Raise EngineError, and mark the files, if the data lacks a commit."""
         if (state := self._load_state()) is None:
             return
-        # In an earlier phase, something else has started the server, whose start has added the log's GTIDs.
-        if state.phase is _Phase.COMPARISON and (gtid := await self._find_unexplained_gtid(session, state)):
-            if self._kinds[gtid] is not _Kind.UNREADABLE and state.recovery_run_count <= 1:
+        if state.phase is not _Phase.COMPARISON:
+            # Something else has started the server, whose start has added the log's GTIDs.
+            suspect_file.add_suspect(None, _UNDECIDED_REASON, blocks_promotion=True, doubts_reporter=True)
+        elif gtid := await self._find_unexplained_gtid(session, state):
+            if self._kinds[gtid] in (_Kind.INTERNAL, _Kind.XA) and state.recovery_run_count <= 1:
                 error = (
                     f"data_directory={self._context.data_directory} and its logs are from different moments: "
                     f"InnoDB lacks logged transactions such as {gtid[0]}:{gtid[1]}; "
@@ -242,7 +249,7 @@ class StoredGtidCheck:
         sync_directory(self._state_path.parent)
 
     async def _find_unexplained_gtid(self, session: Session, state: _State) -> tuple[str, int] | None:
-        """Return a transaction that exceeds the recovery's counts, or else an unreadable one."""
+        """Return a transaction that exceeds the recovery's counts, or else one that may have been lost."""
         (server,) = await session.execute(
             "SELECT @@global.gtid_executed AS gtids, @@log_bin_index AS index_path"
         )
@@ -256,18 +263,18 @@ class StoredGtidCheck:
         if len(tail_set) <= state.commit_count:
             return None
         counts: Counter[_Kind] = Counter()
-        unreadable_gtid = None
+        undecided_gtid = None
         for gtid in tail_set.iterate_gtids():
             if gtid not in self._kinds:
                 self._kinds[gtid] = await self._read_kind(session, Path(server["index_path"]), gtid)
             counts[self._kinds[gtid]] += 1
             if counts[_Kind.INTERNAL] > state.commit_count or counts[_Kind.XA] > state.branch_count:
                 return gtid
-            if self._kinds[gtid] is _Kind.UNREADABLE:
-                unreadable_gtid = gtid
+            if self._kinds[gtid] in (_Kind.ACCOUNT, _Kind.UNREADABLE):
+                undecided_gtid = gtid
             if counts[_Kind.UNREADABLE] > _MAX_UNREADABLE_COUNT:
                 break
-        return unreadable_gtid
+        return undecided_gtid
 
     async def _read_kind(self, session: Session, index_path: Path, gtid: tuple[str, int]) -> _Kind:
         events: list[Row] = []

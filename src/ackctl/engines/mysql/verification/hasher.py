@@ -7,6 +7,7 @@ from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
 from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
 from ackctl.engines.mysql.verification import definitions
+from ackctl.engines.mysql.verification.accounts import ACCOUNT_TABLES
 from ackctl.engines.mysql.verification.damage import MAX_SCAN_DURATION, classify_failure
 from ackctl.engines.mysql.verification.lock_watcher import LockWatcher
 from ackctl.engines.mysql.verification.snapshots import ApplierPause, View, open_primary_view
@@ -161,6 +162,9 @@ class MysqlRowHasher(RowHasher):
             classify_failure(session, self._error_log_path),
         ):
             return await definitions.list_tables(session)
+
+    def list_account_tables(self) -> list[TableEntry]:
+        return [TableEntry(table, size=0, row_count=0) for table in ACCOUNT_TABLES]
 
     async def open_reader(self) -> RowReader:
         return MysqlRowReader(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.formats.sql_tokens import quote_name
+from ackctl.engines.mysql.verification.accounts import ACCOUNT_TABLES
 from ackctl.engines.mysql.verification.definitions import Column, KeyPart, TableDefinition
 from ackctl.engines.row_hasher import Key, KeyRange, Table
 
@@ -128,6 +129,8 @@ class Scan(NamedTuple):
     """The further parts are the primary key at the end of a secondary index, which may need a sort."""
     is_key_public: bool = False
     is_partitioned: bool = False
+    condition: str = "TRUE"
+    """It selects the rows that are hashed."""
 
     def accepts_range(self, key_range: KeyRange) -> bool:
         return all(
@@ -146,7 +149,7 @@ class Scan(NamedTuple):
         upper = self._format_bound(key_range.upper, is_lower=False)
         return (
             f"SELECT COUNT(*) AS row_count, {_format_checksum(self.columns)} AS checksum "
-            f"FROM {self.source} WHERE {lower} AND {upper}"
+            f"FROM {self.source} WHERE {lower} AND {upper} AND {self.condition}"
         )
 
     def format_key_queries(self, key_range: KeyRange, row_count: int, part_count: int) -> list[str]:
@@ -206,6 +209,9 @@ def format_table_name(table: Table) -> str:
 def plan_scan(table: Table, definition: TableDefinition) -> Scan | None:
     """Return None if `definition` has no such index as `table` names."""
     source = f"{format_table_name(table)} AS source"
+    if account_table := ACCOUNT_TABLES.get(table):
+        columns = (column for column in definition.columns if column.name not in account_table.local_columns)
+        return Scan(source, tuple(columns), condition=account_table.condition)
     index = definition.indexes.get(table.index) if table.index else definition.find_row_index()
     if table.index and not (index and index.is_covering):
         return None

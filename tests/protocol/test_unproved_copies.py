@@ -1,0 +1,87 @@
+"""A crash leaves a copy without a proof that its volumes are from one moment. db-1 is the primary."""
+
+import pytest
+from msgspec.structs import replace
+
+from ackctl.protocol import commands, record_updates
+from ackctl.protocol.configuration import WriteMode
+from ackctl.protocol.reasons import Blocked, Converged
+from ackctl.protocol.recovery.rows import restore_rows, summarize_rows
+from ackctl.protocol.safety.guard import StepSequence, UnsafeTransitionError
+from ackctl.protocol.steps import EnableWrites
+from ackctl.protocol.verification import VerificationState
+from tests.protocol.test_verification import SUSPECT, ComparedCluster, list_donors
+
+CRASH_SUSPECT = replace(SUSPECT, table=None, blocks_promotion=True, doubts_reporter=True)
+NAMES = ("db-1", "db-2", "db-3")
+
+
+def crash_servers(crashed_names, unproved_names):
+    cluster = ComparedCluster()
+    cluster.results = dict.fromkeys(NAMES, VerificationState.RUNNING)
+    for name in crashed_names:
+        suspects = (CRASH_SUSPECT,) * (name in unproved_names)
+        cluster.reports[name] = {"incarnation": f"second-{name}", "suspect_tables": suspects}
+    cluster.run_for(20)
+    return cluster
+
+
+def is_writable(cluster):
+    return cluster.record.primary_role.write_mode is WriteMode.WRITABLE
+
+
+def list_serving_replicas(cluster):
+    roles = {name: item.configuration.role for name, item in cluster.record.instances.items()}
+    return [name for name, role in roles.items() if getattr(role, "serving", False)]
+
+
+@pytest.mark.parametrize("crashed_names", [("db-1",), NAMES])
+def test_proved_replica_is_promoted_and_the_old_primary_serves_after_its_comparison(crashed_names):
+    cluster = crash_servers(crashed_names, ["db-1"])
+    assert cluster.record.primary.instance != "db-1" and is_writable(cluster)
+    assert "db-1" not in list_serving_replicas(cluster)
+    cluster.results = {}
+    cluster.run_for(20)
+    assert "db-1" in list_serving_replicas(cluster) and isinstance(cluster.outcome.reason, Converged)
+
+
+def test_power_loss_of_all_members_ends_with_the_first_equal_comparison():
+    cluster = crash_servers(NAMES, NAMES)
+    assert not is_writable(cluster) and not list_serving_replicas(cluster)
+    assert cluster.outcome.reason.code == "primary_unproved" and not isinstance(cluster.outcome, Blocked)
+    assert cluster.record.instances["db-2"].configuration.verification.includes_accounts
+    del cluster.results["db-2"]
+    cluster.run_for(5)
+    assert is_writable(cluster) and list_serving_replicas(cluster) == ["db-2"]
+    cluster.results = {}
+    cluster.run_for(5)
+    assert isinstance(cluster.outcome.reason, Converged)
+
+
+@pytest.mark.parametrize("is_primary_right", [False, True])
+def test_primary_that_equals_no_replica_needs_an_operator(is_primary_right):
+    cluster = crash_servers(NAMES, NAMES)
+    cluster.results = dict.fromkeys(NAMES, VerificationState.DIFFERENT)
+    assert not list_donors(cluster.run_for(30)) and not is_writable(cluster)
+    assert isinstance(cluster.outcome, Blocked) and cluster.outcome.reason.code == "primary_unproved"
+    if is_primary_right:
+        cluster.run_command(commands.waive_verification)
+    else:
+        cluster.run_command(commands.request_failover, accepts_data_loss=True, now=cluster.now)
+    assert is_writable(cluster) and (cluster.record.primary.instance == "db-1") == is_primary_right
+
+
+def test_guard_refuses_writes_and_an_unfounded_proof():
+    cluster = crash_servers(NAMES, NAMES)
+    record = cluster.record
+    for successor in (
+        EnableWrites(1).apply(record, cluster.now),
+        record_updates.update_rows(record, "db-1", unproved_since=None),
+    ):
+        with pytest.raises(UnsafeTransitionError, match="rule 20: db-1"):
+            StepSequence(record, cluster.get_observations()).add_step(successor)
+
+
+def test_recovery_keeps_a_primary_unproved():
+    primary = crash_servers(NAMES, NAMES).record.primary_instance
+    assert restore_rows(primary, summarize_rows(primary.rows)).rows.unproved_since
