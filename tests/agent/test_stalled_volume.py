@@ -69,7 +69,7 @@ async def test_retries_await_the_renewal_that_is_blocked(monkeypatch, tmp_path):
         return LogContinuity(incarnation, (), "token")
 
     monkeypatch.setattr(received_log, "continue_log", continue_log_after_release)
-    monkeypatch.setattr(received_log, "list_instance_files", lambda *_: [])
+    monkeypatch.setattr(received_log, "list_log_token_paths", lambda *_: [])
     instance, status = mock.Mock(token_renewal=None), mock.Mock(incarnation="first")
     instance.engine.context.runtime_directory = tmp_path
     try:

@@ -67,7 +67,7 @@ def test_primary_that_equals_no_replica_needs_an_operator(is_primary_right):
     if is_primary_right:
         cluster.run_command(commands.waive_verification)
     else:
-        cluster.run_command(commands.request_failover, accepts_data_loss=True, now=cluster.now)
+        cluster.run_command(commands.order_failover, accepts_data_loss=True, now=cluster.now)
     assert is_writable(cluster) and (cluster.record.primary.instance == "db-1") == is_primary_right
 
 
