@@ -49,7 +49,20 @@ def pass_barrier(record):
 
 
 EARLIER_RESULT = {"verification": VerificationReport(number=0, state=VerificationState.EQUAL)}
+UNPROVED_PRIMARY = [
+    set_rows("db-1", unproved_since=INITIAL_VERSION),
+    *FAILOVER,
+    steps.AbortFailover("db-1", "test"),
+]
 REFUSALS = [
+    Refusal("is proved without", [set_rows("db-1", unproved_since=None)], UNPROVED_PRIMARY),
+    Refusal("takes writes with unproved rows", [steps.EnableWrites(2)], UNPROVED_PRIMARY),
+    Refusal(
+        "serves unproved rows",
+        [configure_instance("db-2", role=ReplicaRole(serving=True))],
+        [set_rows("db-2", unproved_since=INITIAL_VERSION), steps.FenceInstance("db-2")],
+    ),
+    Refusal("db-5 is unproved", [CLONE], [set_rows("db-2", unproved_since=INITIAL_VERSION), ADD]),
     Refusal(
         "although its successor may have computed other values",
         [configure_instance("db-2", lifecycle=Lifecycle.DELETED)],

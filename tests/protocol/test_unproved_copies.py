@@ -3,14 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from ackctl.protocol import commands, record_updates
+from ackctl.protocol import commands
 from ackctl.protocol.configuration import WriteMode
 from ackctl.protocol.reasons import Blocked, Converged
 from ackctl.protocol.recovery.rows import restore_rows, summarize_rows
-from ackctl.protocol.safety.guard import StepSequence, UnsafeTransitionError
-from ackctl.protocol.steps import EnableWrites
 from ackctl.protocol.verification import VerificationState
 from tests.protocol.test_verification import SUSPECT, ComparedCluster, list_donors
+from tests.support.planned_cluster import get_kinds
 
 CRASH_SUSPECT = replace(SUSPECT, table=None, blocks_promotion=True, doubts_reporter=True)
 NAMES = ("db-1", "db-2", "db-3")
@@ -71,15 +70,14 @@ def test_primary_that_equals_no_replica_needs_an_operator(is_primary_right):
     assert is_writable(cluster) and (cluster.record.primary.instance == "db-1") == is_primary_right
 
 
-def test_guard_refuses_writes_and_an_unfounded_proof():
+def test_lag_behind_a_read_only_primary_does_not_prevent_the_comparison():
     cluster = crash_servers(NAMES, NAMES)
-    record = cluster.record
-    for successor in (
-        EnableWrites(1).apply(record, cluster.now),
-        record_updates.update_rows(record, "db-1", unproved_since=None),
-    ):
-        with pytest.raises(UnsafeTransitionError, match="rule 20: db-1"):
-            StepSequence(record, cluster.get_observations()).add_step(successor)
+    for name in NAMES[1:]:
+        cluster.reports[name]["lag_seconds"] = 100.0
+    assert "relax_syncs" not in get_kinds(cluster.run_for(5))
+    cluster.results = {}
+    cluster.run_for(5)
+    assert is_writable(cluster)
 
 
 def test_recovery_keeps_a_primary_unproved():

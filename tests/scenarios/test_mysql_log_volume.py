@@ -253,3 +253,16 @@ def test_released_server_restarts_on_its_log_volume(volume, start_scenario):
         processes.callback(process.kill)
         wait_until(lambda: scenario.write(primary) == SUCCESS, "a write with its ack", TIMEOUT)
         assert scenario.run_as_root(primary, PATH_QUERY) == paths
+
+
+def test_crashed_cluster_with_a_redo_volume_takes_writes_only_after_a_comparison(volume, start_scenario):
+    with start_scenario(host_count=3, mysql={"options": create_options(volume)}) as scenario:
+        with contextlib.ExitStack() as outages:
+            for name in (*scenario.replicas, scenario.primary):
+                outages.enter_context(scenario.inject(faults.PowerLoss(f"host:{name}")))
+        scenario.wait_for_events("enable_writes")
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        (enablement,) = scenario.get_events("enable_writes")
+        assert scenario.get_events("rows_verified")[0].time <= enablement.time
+        assert not scenario.get_events("start_clone")

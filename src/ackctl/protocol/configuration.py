@@ -92,6 +92,8 @@ class VerificationOrder(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """The instance whose commit latency paces the comparison."""
     tables: tuple[str, ...] = ()
     """Each is `SCHEMA.TABLE`, or `TABLE` in any schema. Empty stands for all tables."""
+    includes_accounts: bool = False
+    """All tables then include those of the accounts."""
 
 
 class WriteMode(StrEnum):
@@ -196,6 +198,7 @@ class ManifestRows(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     is_unverified: bool = False
     is_diverged: bool = False
     is_suspect: bool = False
+    is_unproved: bool = False
     blocks_promotion: bool = False
     suspect_sequence: int = 0
     may_hold_original_values: bool = False

@@ -102,13 +102,15 @@ def is_withheld_from_clients(cluster: ClusterEvidence, replica: InstanceRecord) 
 def may_serve(cluster: ClusterEvidence, replica: InstanceRecord, now: float) -> bool:
     is_unchecked = replica.needs_settings_check and cluster.get_live_observation(replica) is None
     is_withheld = is_unchecked or is_withheld_from_clients(cluster, replica)
-    return not is_withheld and has_valid_data(cluster, replica, now)
+    return not (is_withheld or replica.rows.unproved_since) and has_valid_data(cluster, replica, now)
 
 
 def may_donate(cluster: ClusterEvidence, instance: InstanceRecord, now: float) -> bool:
     """Return whether a new clone may read from `instance`. A running one needs only `has_valid_data`."""
     observation, primary = cluster.get_live_observation(instance), cluster.primary_observation
     if observation is None or primary is None or observation.clone_precondition_error:
+        return False
+    if instance.rows.unproved_since:
         return False
     return instance is cluster.primary or (
         has_valid_data(cluster, instance, now)

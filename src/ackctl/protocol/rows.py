@@ -109,6 +109,8 @@ class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     """The last one of all tables, and a later one of some. A promotion ends them."""
     difference: RowDifference | None = None
     suspect_sequence: int = 0
+    unproved_since: Version | None = None
+    """A crash has left it without a proof that its volumes are from one moment. It takes no client."""
     departure_version: Version | None = None
     """The version from which its planned removal or demotion has needed comparisons."""
     departure_tables: Tables | None = None
@@ -142,6 +144,11 @@ class RowState(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     @property
     def blocks_promotion(self) -> bool:
         return any(check.blocks_promotion for check in self.checks)
+
+    def is_proved_by(self, match: Match | None) -> bool:
+        """`match` is that of this copy, or of any replica if this copy is the primary."""
+        since = self.unproved_since
+        return since is not None and match is not None and match.version > since and not match.tables
 
     def find_match(self, check: RowCheck) -> Match | None:
         return next((match for match in reversed(self.matches) if match.satisfies(check)), None)

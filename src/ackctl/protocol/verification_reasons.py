@@ -16,6 +16,19 @@ class VerifyingSuspectTables(Reason, frozen=True):
     replicas: tuple[str, ...]
 
 
+class PrimaryUnproved(Reason, frozen=True):
+    message_template = (
+        "{instance} takes no clients until its rows equal a replica's, because one of its volumes may have "
+        "been rolled back in its crash"
+    )
+    action_template = (
+        "wait for the comparison; if no volume was restored, run `ackctl verify {cluster} --skip`; "
+        "if its rows are the wrong ones, run `ackctl failover {cluster} --accept-data-loss`"
+    )
+    cluster: str
+    instance: str
+
+
 class VerificationFailed(Reason, frozen=True):
     message_template = "rows cannot be verified: {error}"
     action_template = (

@@ -130,6 +130,7 @@ class Verifier:
             reference_name=order.reference.instance,
             primary_uuid=primary.incarnation,
             get_share=throttle.get_share,
+            includes_accounts=order.includes_accounts,
         )
         pacing = asyncio.create_task(throttle.run())
         try:

@@ -29,6 +29,7 @@ from ackctl.protocol.steps import (
     StopAcking,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
+from ackctl.protocol.verification_reasons import PrimaryUnproved
 from ackctl.protocol.view import ClusterView
 
 ACKER_LOGIN_TIMEOUT = 7.0
@@ -241,8 +242,14 @@ def _plan_hold_preemption(view: ClusterView, primary: InstanceRecord) -> Decisio
 
 
 def plan_write_enablement(view: ClusterView, primary: InstanceRecord) -> Decisions:
-    """Rule 12, for a primary that is read-only outside a switchover."""
+    """Rules 12 and 20, for a primary that is read-only outside a switchover."""
     record, caught_up_count = view.record, view.count_synchronized_replicas()
+    if primary.rows.unproved_since:
+        has_witness = any(not replica.rows.difference for replica in view.get_attachable_replicas())
+        can_be_proved = has_witness and not record.verification_error
+        yield from _plan_hold_preemption(view, primary)
+        yield (Wait if can_be_proved else Blocked)(PrimaryUnproved(record.name, primary.name))
+        return
     if record.ack_count == record.durability.min_ack_count or caught_up_count >= record.ack_count:
         yield EnableWrites(record.ack_count)
     yield from _plan_hold_preemption(view, primary)

@@ -24,6 +24,8 @@ class Rank(NamedTuple):
 
     takes_no_writes: bool
     """It needs an operator: its applier has failed, or too few instances are in other zones."""
+    is_unproved: bool
+    """It takes no writes until all of its rows have been compared."""
     cost: float
     """Seconds without writes, and the penalties."""
     negated_held_count: int
@@ -51,6 +53,7 @@ def choose_candidate(
         apply_time = _estimate_apply_time(observation, elapsed)
         return Rank(
             takes_no_writes=lacks_cross_zone_replicas(view, candidate) or math.isinf(apply_time),
+            is_unproved=candidate.rows.unproved_since is not None,
             cost=apply_time
             + _estimate_rebuild_cost(view, candidate, observations)
             + NEWER_SERIES_PENALTY * is_newer

@@ -185,8 +185,12 @@ class _Election:
         candidates = self._get_primary_candidates(required_set)
         if not candidates:
             return None
+        if self.primary.rows.unproved_since:
+            required_set |= self._get_required_set([self.primary])
+            candidates += filter(self._is_working, self._get_holders(self.usable_replicas, required_set))
         member, evidence = self._choose_candidate(candidates)
-        return self._await_apply(evidence) or ResumePrimary(member, evidence.held_set)
+        step_type = ResumePrimary if member.instance == self.primary.name else Promote
+        return self._await_apply(evidence) or step_type(member, evidence.held_set)
 
     def _plan_continued_promotion(self) -> Promote | Wait | Blocked | None:
         """Count restarted ackers whose logs are continuous, once the primary's own log is not expected."""

@@ -71,6 +71,9 @@ def plan_durability(view: ClusterView) -> Decisions:
 
 
 def _may_skip_fsync(view: ClusterView, replica: InstanceRecord) -> bool:
+    # An unproved primary awaits a comparison with a synced copy, and writes no barrier to end the catch-up.
+    if view.primary and view.primary.rows.unproved_since:
+        return False
     return (
         view.record.established_ack_count > 0 and view.has_ack_quorum() and not view.counts_as_copy(replica)
     )

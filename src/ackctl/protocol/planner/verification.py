@@ -44,7 +44,7 @@ _CAUSE_ORDER = list(CheckCause)
 def plan_verification(view: ClusterView, primary: InstanceRecord) -> Decisions:
     record = view.record
     yield from _plan_request(view)
-    has_checks = any(instance.rows.checks for instance in record.instances.values())
+    has_checks = any(item.rows.checks or item.rows.unproved_since for item in record.instances.values())
     if record.is_verification_waived and (has_checks or record.verification_error):
         yield SkipVerification()
     if record.is_verification_waived and not is_change_pending(view):
@@ -52,12 +52,24 @@ def plan_verification(view: ClusterView, primary: InstanceRecord) -> Decisions:
     departure_checks, comparable = get_departure_checks(view), list_comparable_replicas(view)
     for name, instance in record.instances.items():
         checks = [*instance.rows.checks, *filter(None, [departure_checks.get(name)])]
+        checks += _list_proof_checks(instance, primary)
         checks.sort(key=lambda check: _CAUSE_ORDER.index(check.cause))
         is_due = instance in comparable and not (record.verification_error or record.decommission)
         if decision := _plan_comparison(view, primary, instance, checks if is_due else []):
             yield decision
     yield from _plan_late_reports(view, primary)
     yield from _explain_disputes(view, comparable)
+
+
+def _list_proof_checks(replica: InstanceRecord, primary: InstanceRecord) -> list[RowCheck]:
+    """A promotion or a recovery can leave an unproved copy without a recorded check."""
+    causes = {
+        CheckCause.SUSPECT: replica.rows.unproved_since,
+        CheckCause.DIFFERENCE: primary.rows.unproved_since,
+    }
+    return [
+        RowCheck(cause, since) for cause, since in causes.items() if since and not replica.rows.difference
+    ]
 
 
 def _plan_late_reports(view: ClusterView, primary: InstanceRecord) -> Decisions:
@@ -114,10 +126,18 @@ def _plan_request(view: ClusterView) -> Decisions:
         yield FinishVerification(differences | verification.differences, record.verification_error or error)
 
 
+def _has_reached_unproved_primary(view: ClusterView, replica: InstanceRecord) -> bool:
+    """Such a primary writes no barrier with which a replica could catch up, and no heartbeat."""
+    primary = view.primary_observation if view.primary and view.primary.rows.unproved_since else None
+    observation = view.get_live_observation(replica)
+    return bool(primary and observation and primary.held_set <= observation.applied_set)
+
+
 def _is_unavailable(view: ClusterView, replica: InstanceRecord) -> bool:
     """Return whether the replica would hold up a comparison, and those that wait for its reference."""
     is_stopped = view.is_past_grace_period(replica) or replica.configuration.is_held
-    return is_stopped or view.get_lag(replica) > MAX_COMPARED_LAG
+    is_behind = view.get_lag(replica) > MAX_COMPARED_LAG and not _has_reached_unproved_primary(view, replica)
+    return is_stopped or is_behind
 
 
 def _is_busy(view: ClusterView, reference: InstanceRecord) -> bool:
@@ -129,7 +149,7 @@ def _is_busy(view: ClusterView, reference: InstanceRecord) -> bool:
 def _can_compare(view: ClusterView, replica: InstanceRecord) -> bool:
     role, observation = replica.configuration.role, view.get_live_observation(replica)
     return (
-        replica.is_caught_up
+        (replica.is_caught_up or _has_reached_unproved_primary(view, replica))
         and isinstance(role, ReplicaRole)
         and role.source is not None
         and observation is not None

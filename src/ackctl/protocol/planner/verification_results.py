@@ -27,7 +27,9 @@ def plan_verification_results(view: ClusterView) -> Decisions:
             continue
         for suspect in observation.suspect_tables:
             if suspect.sequence > instance.rows.suspect_sequence:
-                yield RecordSuspectTable(name, suspect)
+                # A later suspect inherits `doubts_reporter`, but a primary that still runs has not crashed.
+                is_running_primary = (name, observation.incarnation) == view.record.primary
+                yield RecordSuspectTable(name, suspect, suspect.doubts_reporter and not is_running_primary)
         comparison, report = instance.rows.comparison, observation.verification
         if comparison is None or report is None or report.number != comparison.number:
             continue

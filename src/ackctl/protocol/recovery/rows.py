@@ -16,6 +16,7 @@ def summarize_rows(rows: RowState) -> ManifestRows | UnsetType:
         is_unverified=not rows.is_verified,
         is_diverged=rows.difference is not None,
         is_suspect=bool(rows.suspicions),
+        is_unproved=rows.unproved_since is not None,
         blocks_promotion=rows.blocks_promotion,
         suspect_sequence=rows.suspect_sequence,
         may_hold_original_values=rows.may_hold_original_values,
@@ -35,6 +36,8 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
         suspect_sequence=summary.suspect_sequence,
         awaits_table_scan=summary.may_hold_original_values,
     )
+    if summary.is_unproved:
+        rows = replace(rows, unproved_since=INITIAL_VERSION)
     if summary.is_suspect or summary.is_diverged:
         check = RowCheck(CheckCause.SUSPECT, INITIAL_VERSION, blocks_promotion=summary.blocks_promotion)
         rows = rows.add_check(check)

@@ -18,14 +18,17 @@ def _assign_primary_role(record: ClusterRecord, name: str, now: float) -> Cluste
     """End a failover or switchover. A raise of K that no barrier has confirmed is taken again later.
 
     That raise may have been in effect, so K stays at a floor that it has reached. It may also not have been,
-    so the primary is then read-only until `EnableWrites` (rule 12).
+    so the primary is then read-only until `EnableWrites` (rule 12). So is an unproved copy (rule 20).
     """
     confirmed_ack_count = record.durability.min_ack_count
     ack_count = max(confirmed_ack_count, min(record.ack_count, record.spec.ack_floor))
+    is_unproved = record.instances[name].rows.unproved_since is not None
     role = PrimaryRole(
         ack_count=ack_count,
         commit_timeout=record.spec.commit_timeout,
-        write_mode=WriteMode.READ_ONLY if ack_count > confirmed_ack_count else WriteMode.WRITABLE,
+        write_mode=WriteMode.READ_ONLY
+        if ack_count > confirmed_ack_count or is_unproved
+        else WriteMode.WRITABLE,
         allowed_replicas=frozenset(member.instance for member in record.durability.active_members),
         passed_barrier=record.durability.passed_barrier,
     )
@@ -261,6 +264,7 @@ class PromoteWithDataLoss(Promote, frozen=True):
     """The backlog that `member` cannot read from its damaged relay log."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = record_updates.update_rows(record, self.member.instance, unproved_since=None)
         record = super().apply(replace(record, forced_epoch=record.version.epoch), now)
         for name in self.missing_instances:
             if record.instances[name].has_data:

@@ -58,6 +58,7 @@ def _may_share_faults(record: ClusterRecord, name: str) -> bool:
 class RecordSuspectTable(Step, frozen=True):
     instance: str
     suspect: SuspectTable
+    is_unproved: bool = False
 
     @property
     def kind(self) -> str:
@@ -69,6 +70,8 @@ class RecordSuspectTable(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = update_rows(record, self.instance, suspect_sequence=self.suspect.sequence)
+        if self.is_unproved:
+            record = update_rows(record, self.instance, unproved_since=record.version)
         check = RowCheck(CheckCause.SUSPECT, record.version, self.tables, "", self.suspect.blocks_promotion)
         if record.primary is None or record.primary.instance != self.instance:
             return record_updates.add_row_check(record, check, {self.instance})
@@ -186,6 +189,9 @@ class CompareRows(Step, frozen=True):
             reference=self.reference,
             primary=self.primary,
             tables=tuple(sorted(self.check.tables)),
+            includes_accounts=any(
+                record.instances[name].rows.unproved_since for name in (self.instance, self.primary.instance)
+            ),
         )
         record = record_updates.configure_instance(record, self.instance, verification=order)
         return update_rows(record, self.instance, comparison=comparison)
@@ -256,6 +262,9 @@ class ConfirmRows(Step, frozen=True):
             for check in filter(match.satisfies, rows.checks):
                 record = self._outvote_copy(record, check)
             record = _drop_checks(record, name, match.satisfies)
+            for copy in (record.instances[name], record.primary_instance):
+                if copy and copy.rows.is_proved_by(match):
+                    record = update_rows(record, copy.name, unproved_since=None)
         return _end_comparison(record, name, now)
 
     def _outvote_copy(self, record: ClusterRecord, check: RowCheck) -> ClusterRecord:
@@ -401,7 +410,7 @@ class FailVerification(Step, frozen=True):
 class SkipVerification(Step, frozen=True):
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         for name in record.instances:
-            record = update_rows(record, name, checks=())
+            record = update_rows(record, name, checks=(), unproved_since=None)
         return replace(record, verification_error=None)
 
     def describe(self) -> str:

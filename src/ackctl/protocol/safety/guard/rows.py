@@ -1,6 +1,6 @@
 """Rule 20: no step claims equal rows without a comparison, uses a diverged copy, or gives up a needed one."""
 
-from ackctl.protocol.configuration import Lifecycle, ReplicaRole
+from ackctl.protocol.configuration import Lifecycle, ReplicaRole, WriteMode
 from ackctl.protocol.record import VOLUNTARY_CAUSES, ClusterRecord, InstanceRecord
 from ackctl.protocol.rows import CheckCause, RowCheck, includes_tables
 from ackctl.protocol.safety.evidence import ClusterEvidence
@@ -17,6 +17,8 @@ def check_rows(view: ClusterEvidence, after: ClusterRecord) -> None:
             _check_claims(view, after, old, new)
             _check_difference(view, after, old, new)
         _check_use(before, after, old, new)
+        if old.rows.unproved_since or new.rows.unproved_since:
+            _check_unproved_copy(view, after, old, new)
         _check_former_primary(view, after, old, new)
         if new.is_leaving and not old.is_leaving:
             _check_removal(view, old)
@@ -57,6 +59,34 @@ def _check_claims(
         require(
             is_kept or (match and match.satisfies(check)),
             f"rule 20: {name} drops its check of cause={check.cause} without a comparison",
+        )
+
+
+def _check_unproved_copy(
+    view: ClusterEvidence, after: ClusterRecord, old: InstanceRecord, new: InstanceRecord
+) -> None:
+    name, before, role = new.name, view.record, new.configuration.role
+    if new.rows.unproved_since is None:
+        is_compared = any(
+            item.rows.comparison
+            and _has_equal_result(view, item)
+            and old.rows.is_proved_by(item.rows.comparison.match)
+            for item in (view.replicas if old is view.primary else [old])
+        )
+        is_forced = before.failover and before.failover.accepts_data_loss and new is after.primary_instance
+        require(
+            is_compared or is_forced or before.is_verification_waived,
+            f"rule 20: {name} is proved without an equal comparison of all tables",
+        )
+    elif isinstance(role, ReplicaRole):
+        was_serving = isinstance(old.configuration.role, ReplicaRole) and old.configuration.role.serving
+        require(was_serving or not role.serving, f"rule 20: {name} serves unproved rows")
+    elif role.write_mode is not WriteMode.READ_ONLY:
+        is_uninterrupted = after.primary == before.primary and before.primary_role is not None
+        was_writable = before.primary_role and before.primary_role.write_mode is not WriteMode.READ_ONLY
+        require(
+            is_uninterrupted and (was_writable or before.switchover),
+            f"rule 20: {name} takes writes with unproved rows",
         )
 
 
@@ -128,6 +158,7 @@ def _check_use(before: ClusterRecord, after: ClusterRecord, old: InstanceRecord,
     if new.clone_order and not old.clone_order:
         donor = before.instances[new.clone_order.donor.instance]
         require(not donor.rows.difference, f"rule 20: the donor {donor.name} of {name} has diverged")
+        require(not donor.rows.unproved_since, f"rule 20: the donor {donor.name} of {name} is unproved")
         require(
             (new.rows.is_cloned or not before.established_ack_count)
             and all(

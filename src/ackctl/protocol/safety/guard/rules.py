@@ -431,7 +431,14 @@ def _check_failover(view: ClusterEvidence, candidate: InstanceRecord, successor:
     covered = [replica for replica in view.replicas if is_covered(replica)]
     if durability.is_quorum(replica.member for replica in covered):
         return
-    can_resume = candidate is view.primary and all(map(is_covered, view.get_possible_holders()))
+    # An unproved primary hands its whole log to a replica.
+    has_primary_log = candidate is view.primary or (
+        view.primary is not None
+        and view.primary.member != view.record.primary
+        and view.primary.rows.unproved_since is not None
+        and is_covered(view.primary)
+    )
+    can_resume = has_primary_log and all(map(is_covered, view.get_possible_holders()))
     continued_ackers = view.find_continued_quorum()
     require(
         (can_resume or (continued_ackers and all(map(is_covered, continued_ackers))))
