@@ -12,6 +12,7 @@ from ackctl.engines.mysql.connection.credentials import derive_password, get_rep
 from ackctl.engines.mysql.primary import ack_receiver
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import APP_PASSWORD, QUIET_PERIOD, get_result, wait_until
+from tests.support.log_readers import disable_acker_check
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
@@ -203,6 +204,7 @@ async def test_acks_that_a_kill_has_blocked_are_reported(mysql_cluster):
 
 async def test_foreign_acker_is_revoked_after_the_gate_has_closed_and_its_other_sessions_stay(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    disable_acker_check(primary.context.runtime_directory)
     await primary.execute_as_root("GRANT REPLICATION SLAVE ON *.* TO app")
     await primary.engine.set_ack_count(1)
     async with connect_acker(primary.address, "app", APP_PASSWORD):

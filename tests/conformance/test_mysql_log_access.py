@@ -14,6 +14,7 @@ from ackctl.engines.interface import EngineError, ProcessState
 from ackctl.engines.mysql.connection.credentials import derive_password
 from ackctl.engines.mysql.server.dump_threads import IS_DUMP_THREAD
 from tests.support.engine_cluster import get_result, wait_until
+from tests.support.log_readers import disable_acker_check
 
 pytestmark = pytest.mark.mysql
 
@@ -66,6 +67,7 @@ async def test_receiver_that_a_dba_restarts_gets_its_password_again(mysql_cluste
 
 async def test_reader_is_left_alone_and_foreign_acker_is_refused(mysql_cluster, mysqld_path):
     primary, replica, foreign = await mysql_cluster.start_members(2, ack_count=1)
+    disable_acker_check(primary.context.runtime_directory)
     await replica.attach_to(primary)
     await primary.execute_as_root(
         "CREATE USER reader, acker; GRANT REPLICATION SLAVE ON *.* TO reader, acker"

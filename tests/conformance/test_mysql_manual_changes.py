@@ -5,6 +5,7 @@ import pytest
 from ackctl.engines.interface import EngineError
 from tests.support.batching_acker import connect_acker
 from tests.support.engine_cluster import get_result
+from tests.support.log_readers import disable_acker_check
 
 ACK_COUNT = "rpl_semi_sync_source_wait_for_replica_count"
 
@@ -86,8 +87,9 @@ async def test_unlogged_write_succeeds_without_acks_and_changes_no_position(mysq
     assert await primary.read_row("key") == "value"
 
 
-async def test_account_with_log_access_releases_a_commit_as_soon_as_it_is_granted(mysql_cluster):
+async def test_account_with_log_access_releases_a_commit_without_the_guard(mysql_cluster):
     (primary,) = await mysql_cluster.start_members(0, ack_count=1)
+    disable_acker_check(primary.context.runtime_directory)
     write = await primary.start_waiting_write("key")
     await primary.execute_as_root(
         "SET sql_log_bin = OFF; CREATE USER reader IDENTIFIED BY 'password'; "

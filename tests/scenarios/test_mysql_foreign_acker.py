@@ -1,4 +1,4 @@
-"""An acker that is no member connects to a primary under load."""
+"""An acker that is no member connects to a primary under load, whose guard does not refuse it."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from ackctl.lab.waiting import wait_until
 from tests.support.batching_acker import connect_acker
+from tests.support.log_readers import disable_acker_check
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -13,6 +14,7 @@ pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 def test_foreign_acker_loses_its_privilege_and_writes_resume(start_scenario):
     with start_scenario(replicas=1, host_count=2) as scenario:
         primary = scenario.primary
+        disable_acker_check(scenario.fleet.get_instance(primary).runtime_directory)
         scenario.run_as_root(primary, "CREATE USER acker IDENTIFIED BY 'password'")
         scenario.run_as_root(primary, "GRANT REPLICATION SLAVE ON *.* TO acker")
 

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable
 
 from ackctl.engines.mysql.syscall_guard.calls import CreationHook, FileCreation
+from ackctl.engines.mysql.syscall_guard.foreign_ackers import ForeignAckerHook
 from ackctl.engines.mysql.syscall_guard.hooks import create_statement_hooks
 from ackctl.engines.mysql.syscall_guard.keyring import KeyringHook
 from ackctl.engines.mysql.syscall_guard.relay_log import RelayLogHook
@@ -35,6 +36,7 @@ class Dispatcher:
         self._file_hooks: tuple[CreationHook, ...] = (spill_hook, self.relay_log_hook, KeyringHook(server))
         self._statement_hooks = create_statement_hooks(server)
         self._commit_hook = ReplicaCommitHook(server, get_log_descriptor(supervised_descriptors))
+        self._acker_hook = ForeignAckerHook(server)
         architecture = get_architecture()
         self._handlers: dict[int, Callable[[SuspendedCall], None]] = {
             architecture.openat: self._handle_creation,
@@ -91,6 +93,10 @@ class Dispatcher:
             call.check_pending()
             raise
         is_managed = server.has_started and not server.may_shut_down
+        if not creation.flags & os.O_CREAT:
+            if is_managed:
+                self._acker_hook.handle_read_only_open(creation, name_address=call.arguments[1])
+            return
         # The last hook answers the call, so it follows the delay of a rotation.
         for hook in (*self._file_hooks, *(self._statement_hooks if is_managed else ()), self._commit_hook):
             hook.handle_creation(creation)

@@ -88,6 +88,8 @@ def build_filter(architecture: Architecture, supervised_descriptors: range | Non
             ("", _JUMP_IF_EQUAL, get_log_descriptor(supervised_descriptors), "notify", "allow"),
             ("open", _LOAD_WORD, _OPEN_FLAGS_OFFSET, "", ""),
             ("", _JUMP_IF_SET, os.O_CREAT, "notify", ""),
+            # The server reads a log with no other flag.
+            ("", _JUMP_IF_EQUAL, os.O_RDONLY, "notify", ""),
             ("", _JUMP_IF_SET, _TMPFILE_FLAG, "", "allow"),
             # mysqld then uses mkstemp, and the prefix of that name tells the purpose of the file.
             ("", _RETURN, _RETURN_ERROR | errno.EOPNOTSUPP, "", ""),

@@ -1,0 +1,90 @@
+"""Keeps a reader of the binary log from acking commits, unless it has an account of ackctl.
+
+The plugin accepts acks from any session that has set a user variable, and takes the start position of its
+dump as the first one. A dump opens its first file before that, so the guard fails the open.
+"""
+
+import contextlib
+import errno
+import functools
+import os
+import time
+
+from ackctl.engines.mysql.syscall_guard.calls import FileCreation
+from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
+
+_LISTING_GAP = 0.05
+"""Seconds within which the open of the next file, from the same buffer, continues a SHOW BINARY LOGS."""
+
+_SESSION_QUERY = """
+    SELECT processlist_id, processlist_user, processlist_command = 'Query', EXISTS (
+        SELECT 1 FROM performance_schema.user_variables_by_thread AS variable
+        WHERE variable.thread_id = thread.thread_id AND variable_value != '0'
+            AND CONVERT(variable_name USING utf8mb3) COLLATE utf8mb3_general_ci
+                IN ('rpl_semi_sync_replica', 'rpl_semi_sync_slave'))
+    FROM performance_schema.threads AS thread WHERE thread_os_id = %s AND processlist_id IS NOT NULL
+"""
+"""The server compares the names of user variables in that collation."""
+_OWN_USER_QUERY = """
+    SELECT MIN(priv IS NOT NULL) FROM mysql.user AS account LEFT JOIN mysql.global_grants AS privilege
+        ON (privilege.user, privilege.host, priv) = (account.user, account.host, 'CONNECTION_ADMIN')
+    WHERE account.user = %s AND REGEXP_LIKE(account.user, '^ackctl_(admin|replica_[0-9]+)$', 'c')
+"""
+"""The server shows only a session's user name, so every account with that name must have a privilege that
+root.cnf cannot grant."""
+
+
+class ForeignAckerHook:
+    def __init__(self, server: GuardedServer) -> None:
+        self._server = server
+        self._next_listed_file: tuple[tuple[int, int, int], float] | None = None
+        """The thread, the address of the name and the number of the file, with a deadline."""
+        # A member keeps its session at a rotation, even if a look-alike account has appeared meanwhile.
+        self._is_own_session = functools.lru_cache(maxsize=256)(self._read_is_own_session)
+
+    def handle_read_only_open(self, call: FileCreation, name_address: int) -> None:
+        server, log_base = self._server, self._server.settings.log_base
+        name, _, number = os.path.basename(call.path).rpartition(".")
+        if not (
+            name == os.path.basename(log_base) and number.isdecimal() and call.has_directory_of(log_base)
+        ):
+            return
+        # A listing opens every file under a lock that a rotation needs, so only its first one is checked.
+        listed_file, deadline = self._next_listed_file or (None, 0)
+        is_listing = (
+            listed_file == (call.thread_id, name_address, int(number)) and time.monotonic() < deadline
+        )
+        try:
+            is_listing = is_listing or self._check_session(call)
+        except QueryError as error:
+            server.report_event("reader_unchecked", f"a reader of the log could ack commits: {error}")
+            # A listing must not wait for one timeout for each file.
+            is_listing = True
+        if is_listing:
+            next_file = (call.thread_id, name_address, int(number) + 1)
+            self._next_listed_file = next_file, time.monotonic() + _LISTING_GAP
+
+    def _check_session(self, call: FileCreation) -> bool:
+        """Refuse a foreign acker. Return whether the file is opened by a statement and not by a dump."""
+        for session_id, user, is_query, is_acker in self._server.execute(_SESSION_QUERY, call.thread_id):
+            if is_acker and not self._is_proven_member(session_id, user):
+                # A replica reconnects after a lost connection, but not after the error of the open.
+                with contextlib.suppress(QueryError):
+                    self._server.kill_session(session_id)
+                call.fail(errno.EACCES)
+                self._server.report_event(
+                    "acker_refused",
+                    f"disconnected a reader of the log with user={user!r}, because it announces semi-sync "
+                    "and is no member; disable semi-sync in that reader",
+                )
+            return bool(is_query and not is_acker)
+        return False
+
+    def _is_proven_member(self, session_id: int, user: str) -> bool:
+        try:
+            return self._is_own_session(session_id, user)
+        except QueryError:
+            return False
+
+    def _read_is_own_session(self, session_id: int, user: str) -> bool:
+        return user.startswith("ackctl_") and bool(self._server.execute(_OWN_USER_QUERY, user)[0][0])
