@@ -94,6 +94,11 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         sides: list[Side] = ["primary", "donor", "donor", *["recipient"] * max(2, recipient_count)]
         return {f"host-{index}": side for index, side in enumerate(sides, 1)}
 
+    @property
+    def io_capacities(self) -> tuple[int, int]:
+        """`innodb_io_capacity` and its maximum, which was 2000 beside MySQL 8.0's default of 200."""
+        return self.io_capacity, max(2000, 2 * self.io_capacity)
+
     def get_limit(self, side: Side) -> Limit:
         return getattr(self, f"{side}_limit")
 

@@ -65,10 +65,13 @@ def _format_phases(result: Json) -> list[str]:
     copied_size, link_size = (
         max(item[key] for item in recipients) / MB for key in ("copied_bytes", "link_bytes")
     )
-    shares = "".join(f"; spare share {name} {share:.0%}" for name, share in result["spare_shares"].items())
+    shares = ", ".join(f"{name} {share:.0%}" for name, share in result["spare_shares"].items())
+    excess = copied_size * MB / result["data_size"] - 1
+    label = "phase ends" if result["ready_seconds"] else "phase ends until the timeout"
     return [
-        "phase ends, first/last: " + ", ".join(f"{name} {s[0]:.1f}/{s[-1]:.1f}" for name, s in ends.items()),
-        f"copied {copied_size:.0f} MB, link {link_size:.0f} MB; limit {seconds:.1f} s ({resource}){shares}",
+        f"{label}, first/last: " + ", ".join(f"{name} {s[0]:.1f}/{s[-1]:.1f}" for name, s in ends.items()),
+        f"copied {copied_size:.0f} MB ({excess:+.0%}), link {link_size:.0f} MB; "
+        f"limit {seconds:.1f} s ({resource}){shares and '; spare share: '}{shares}",
     ]
 
 

@@ -178,6 +178,7 @@ class Run:
             if is_due and self._parameters.change != "none" and recording.changed_at is None:
                 recording.changed_at = time.monotonic()
                 self._apply_change(generator)
+        self._problems.append(f"not ready within timeout={self._parameters.timeout:g} s")
 
     def _apply_change(self, generator: LoadGenerator) -> None:
         self._log_message(change := self._parameters.change)

@@ -126,6 +126,9 @@ class Setup:
         """The initial rows' dirty pages would slow the baseline, which would lower the ratio."""
         self.log_message("flush")
         capacities = self.query_members("SELECT @@innodb_io_capacity, @@innodb_io_capacity_max")
+        if self.parameters.io_capacity:
+            # The fleet file's options would reach the restored servers only with a restart.
+            capacities = {name: [self.parameters.io_capacities] for name in capacities}
         self.query_members("SET GLOBAL innodb_io_capacity_max = 200000")
         self.query_members("SET GLOBAL innodb_io_capacity = 100000")
         deadline = time.monotonic() + FLUSH_TIMEOUT

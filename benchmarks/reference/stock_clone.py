@@ -26,6 +26,7 @@ class StockRecipient:
         command = [
             *self._link_installation(program),
             "--user=root",
+            "--character-set-server=utf8mb4",
             f"--datadir={self._directory / 'data'}",
             f"--log-error={output_directory / 'stock.log'}",
         ]

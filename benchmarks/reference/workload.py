@@ -79,7 +79,7 @@ def create_spec(cluster: Cluster, parameters: Parameters) -> dict[str, Any]:
     options["innodb_buffer_pool_size"] = f"{parameters.buffer_pool_size / divisor:.0f}M"
     options["innodb_redo_log_capacity"] = f"{parameters.redo_capacity / divisor:.0f}M"
     if parameters.io_capacity:
-        options["innodb_io_capacity"] = str(parameters.io_capacity)
+        options["innodb_io_capacity"], options["innodb_io_capacity_max"] = map(str, parameters.io_capacities)
     return {
         "engine": "mysql",
         "replicas": len(cluster.hosts) - 1,
