@@ -152,6 +152,17 @@ async def test_account_statement_without_a_stored_gtid_proves_nothing(
     require_undecided_copy(server)
 
 
+async def test_start_without_the_agent_is_unproved_only_after_a_crash(mysql_cluster):
+    server = await start_server(mysql_cluster, log_bin="../logs/binlog")
+    await server.shut_down_process()
+    server.engine.record_external_start()
+    assert server.engine.suspect_file.suspects == ()
+    await server.start_process()
+    await server.engine.stop()
+    server.engine.record_external_start()
+    require_undecided_copy(server)
+
+
 async def test_power_loss_during_the_recovery_keeps_the_copy(series_cluster):
     server = await start_server(series_cluster, log_bin="../logs/binlog")
     await server.promote(1)

@@ -277,6 +277,9 @@ class Engine(ABC):
         """Call between `examine_exit` and `start`. None if the exited process had no guard that reported."""
         return RelayLogEnd(written_size=0, stored_size=0)
 
+    def record_external_start(self) -> None:  # noqa: B027
+        """Call if something else has started the process, and so has skipped the checks of `start`."""
+
     def has_finished_preparatory_run(self) -> bool:
         """Return whether the process has exited as planned, so that the next `start` continues."""
         return False

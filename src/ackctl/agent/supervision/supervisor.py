@@ -145,6 +145,7 @@ class Supervisor:
         instance, state = self._instance, self._instance.state_file.current
         if state.guarantee:
             instance.record_exposure("the process was restarted without the agent")
+        await asyncio.to_thread(instance.engine.record_external_start)
         # Its recovery has committed the tail.
         instance.state_file.interrupt_semi_sync_period()
         if instance.may_have_lost_writes():

@@ -198,6 +198,10 @@ class MysqlEngine(Engine):
     def read_storage_error(self) -> str | None:
         return self._process.read_storage_error()
 
+    def record_external_start(self) -> None:
+        if not self._process.was_shut_down():
+            self._process.gtid_check.record_skipped_check(self.suspect_file)
+
     def has_finished_preparatory_run(self) -> bool:
         return self._process.gtid_check.has_finished_run()
 

@@ -152,8 +152,11 @@ class ServerProcess:
             return ProcessState.SHUTTING_DOWN if is_running else ProcessState.SHUT_DOWN
         return ProcessState.RUNNING if is_running else ProcessState.EXITED
 
+    def was_shut_down(self) -> bool:
+        return self._read_shutdown_flag() and self._has_completed_shutdown and not self._has_aborted
+
     async def prepare_recovery_run(self, suspect_file: SuspectFile) -> RecoveryRun | None:
-        was_shut_down = self._read_shutdown_flag() and self._has_completed_shutdown and not self._has_aborted
+        was_shut_down = self.was_shut_down()
         return await asyncio.to_thread(self._select_recovery_run, suspect_file, was_shut_down=was_shut_down)
 
     def _select_recovery_run(self, suspect_file: SuspectFile, *, was_shut_down: bool) -> RecoveryRun | None:

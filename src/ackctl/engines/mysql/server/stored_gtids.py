@@ -62,6 +62,7 @@ _PAGE_FILES_REASON = (
     "it has crashed with its redo log or undo files on another volume, which may have been rolled back"
 )
 """A redo log that is newer than the data files skips changes of any page, which no GTID shows."""
+_SKIPPED_REASON = "something else has started it after a crash, without the check of its volumes"
 _UNDECIDED_REASON = (
     "InnoDB has no GTID for its last logged transactions, and nothing shows whether its data volume was "
     "rolled back: they are account statements or unreadable, or its recovery was interrupted"
@@ -168,16 +169,23 @@ class StoredGtidCheck:
         write_private_file(copy_path, "".join(f"{path}\n" for path in paths))
         return copy_path
 
+    def _has_several_volumes(self) -> bool:
+        log_base = log_volumes.load_layout(self._context.runtime_directory).log_base
+        return os.path.isabs(log_base) or has_separate_page_files(self._context)
+
+    def record_skipped_check(self, suspect_file: SuspectFile) -> None:
+        """Something else has started the server after a crash, and that start has added the log's GTIDs."""
+        if self._has_several_volumes():
+            suspect_file.add_suspect(None, _SKIPPED_REASON, blocks_promotion=True, doubts_reporter=True)
+
     def begin_check(self, suspect_file: SuspectFile) -> None:
         """Call before the start that follows a crash. A server with one volume needs no check."""
-        has_page_files = has_separate_page_files(self._context)
-        has_log_directory = os.path.isabs(log_volumes.load_layout(self._context.runtime_directory).log_base)
         is_recipient = (self._context.data_directory / RECIPIENT_MARKER_NAME).exists()
-        if is_recipient or not (has_page_files or has_log_directory) or self._load_state():
+        if is_recipient or not self._has_several_volumes() or self._load_state():
             return
         # Only a server that has never run has no index.
         if self._get_index_path().exists():
-            if has_page_files:
+            if has_separate_page_files(self._context):
                 suspect_file.add_suspect(
                     None, _PAGE_FILES_REASON, blocks_promotion=True, doubts_reporter=True
                 )
@@ -232,8 +240,7 @@ class StoredGtidCheck:
         if (state := self._load_state()) is None:
             return
         if state.phase is not _Phase.COMPARISON:
-            # Something else has started the server, whose start has added the log's GTIDs.
-            suspect_file.add_suspect(None, _UNDECIDED_REASON, blocks_promotion=True, doubts_reporter=True)
+            self.record_skipped_check(suspect_file)
         elif gtid := await self._find_unexplained_gtid(session, state):
             if self._kinds[gtid] in (_Kind.INTERNAL, _Kind.XA) and state.recovery_run_count <= 1:
                 error = (
