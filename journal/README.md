@@ -82,6 +82,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [One clone stream through a chain of relays](decisions/relay-clone.md)
 - [A replica's health and lag](decisions/replica-health.md)
 - [The documented root session could bypass the log](decisions/restricted-administrator.md)
+- [A reader of the log could ack commits](decisions/foreign-ackers.md)
 - [Retained copies](decisions/retained-copies.md)
 - [Rollouts](decisions/rollouts.md)
 - [Comparing rows at one position, without a lock on the primary](decisions/row-verification.md)

@@ -30,7 +30,7 @@ counter, and one that is followed by `RESET REPLICA ALL` or a restart before the
 | `sql_log_bin = OFF` | An insert succeeded at K=1 without a replica. The log position, the GTID set and every semi-sync counter stayed the same. | Nothing records the row. `variables_info` shows the last session that set the variable, but not whether it wrote, and the agent's sessions set it too. |
 | A foreign acker | A new account with `REPLICATION SLAVE` released a waiting commit on its first connection. | The plugin reads a user variable that the session sets after its login. An agent that revoked the privilege from all others would end change data capture on the primary, and still be one poll behind each `GRANT`. |
 
-All three need an administrator's privilege or grant. Only a server plugin or a proxy on every connection could refuse them.
+All three need an administrator's privilege or grant. Only a server plugin or a proxy on every connection could refuse them. Later, [the guard did](foreign-ackers.md) for a foreign acker.
 
 ## Why 0.3.0 kept these limits
 

@@ -32,7 +32,26 @@ All were run on 8.4.2 and 9.6.0.
 |---|---|
 | Expand each pattern into the present schemas | A schema that is created later would lack its grant. |
 | No partial revokes: a grant on `%`, shadowed by a row for `mysql` | Not run. By MySQL's matching rules, its holder could grant on `mysq_`. |
-| **Withhold the privileges at once, and the system schemas once no grant would change** | Chosen. The status names the grants meanwhile. |
+| Withhold the privileges at once, and the system schemas once no grant would change | The first choice. Until the user had replaced the grants, `DELETE FROM mysql.db` succeeded. |
+| Patterns of `_` for each length or position that no system schema has | Not run. MySQL compares a new grant's pattern as text, in which `\mysql` has another length and other positions, but still matches `mysql`. |
+| **Literal prefixes that no system schema has, each followed by `%`** | Chosen. On 8.4.2 and 9.6.0 every bypass of the test was refused, and so were grants on 11 patterns that match a system schema. |
+
+A pattern has no negation, so there are about 2,000: each prefix of the four names, extended by each of 65 characters, and by the character that an existing schema has there.
+One `INSERT` and a `FLUSH PRIVILEGES` write them, before the global privileges go. With `lower_case_table_names` they are all in lower case, because the server would read `M%` as `m%`.
+
+A server never changes from patterns to partial revokes. A partial revoke must follow its global grant, and root could provoke that interval by revoking the last wildcard grant.
+
+## Earlier sessions and look-alike accounts
+
+A session of root from before the upgrade kept `SUPER`, and wrote with `sql_log_bin = 0`. The agent now ends such sessions, and a file in the runtime directory carries that duty over its own crash.
+
+No privilege restricts the names in `CREATE USER`, so root can create `ackctl_replica_2@'10.%'`, which the driver took for a member.
+
+| Option | Result |
+|---|---|
+| Drop it on each server | Not built. Its creation is logged, so a later `GRANT` or `DROP USER` could stop an applier. |
+| Give it the real account's password and privileges | Not built. Its open sessions would gain the dynamic ones. |
+| **Lock it, and name it in the status** | Chosen. [The guard](foreign-ackers.md) refuses its acks, also before the lock. |
 
 ## Wrong guesses
 
@@ -53,7 +72,6 @@ All were run on 8.4.2 and 9.6.0.
 ## What stays
 
 - The superuser, and the accounts that an adoption confirms, have only the earlier detection.
-- `root.cnf` can grant `REPLICATION SLAVE`, which change data capture needs. A reader that announces semi-sync is disconnected only at the next poll.
-- A session of root that was open before the upgrade keeps its static privileges until it ends.
+- `root.cnf` can grant `REPLICATION SLAVE`, which change data capture needs. [The guard refuses acks](foreign-ackers.md) of such an account.
 
 **Tests.** `tests/conformance/test_mysql_administrator.py`, `test_mysql_system_schema_dump.py` and `test_mysql_shared_keyring.py`.

@@ -20,3 +20,8 @@ Refusing the adoption would leave such servers without the agent's copy, so that
 **Test.** `tests/conformance/test_mysql_shared_keyring.py` (`xfail`)
 
 **Later.** [`root.cnf` is now restricted](../../decisions/restricted-administrator.md), so only the superuser can cause this. A test of that refusal has replaced the expected failure.
+
+**The first use of encryption** also creates a key, and needs no privilege. Two servers each created an encrypted table and were killed without an agent's poll in between, and one could not start ("CORRUPT LOG RECORD").
+The agent now rotates the master key of such a server at once, while no tablespace is encrypted. A crash then loses a key that nothing needs, and later tables use the saved one.
+Refusing the first use was not possible: an application's `CREATE TABLE` needs no further privilege, and `keyring_operations = OFF` would stop the applier.
+A backup lock delays the rotation, and a rotation on a primary that has restarted still replicates to servers that have not.
