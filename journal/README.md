@@ -419,6 +419,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 
 ### XA transactions
 
+- [An XA transaction with only a savepoint stops every applier](bugs/xa/empty-xa-transaction-stops-applier.md)
 - [A partial XA transaction stopped every applier](bugs/xa/partial-xa-stops-applier.md)
 - [Prepared XA transactions prevented a switchover](bugs/xa/prepared-transactions-prevent-a-switchover.md)
 - [A cluster was `ready` while its former primary refused clients](bugs/xa/ready-with-a-prepared-branch.md)

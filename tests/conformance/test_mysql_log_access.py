@@ -130,7 +130,8 @@ async def test_backup_and_stalled_reader_prevent_a_purge_until_they_are_ended(my
         "INSERT INTO app.items VALUES ('larger', REPEAT('x', 50000000)); FLUSH BINARY LOGS"
     )
     assert await primary.write_row("key")
-    oldest, *_, newest = (await primary.engine.read_log_inventory()).files
+    *files, newest = (await primary.engine.read_log_inventory()).files
+    oldest = next(file for file in files if file.size > 40_000_000)
 
     async def purge_log():
         with contextlib.suppress(EngineError):

@@ -12,7 +12,7 @@ from ackctl.engines.mysql.connection.sessions import StatementError
 from ackctl.engines.mysql.syscall_guard.xa_counter import XaCounter
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.known_issues import mark_known_issue
+from tests.support.known_issues import mark_known_issue, mark_mysql_limit
 from tests.support.syscall_guard import find_guard, lock_out_guard, read_final_notices
 
 BEGIN_BRANCH = "XA START 'a'; INSERT INTO app.items VALUES ('key', ''); XA END 'a'"
@@ -192,3 +192,38 @@ async def test_xa_commit_on_a_replica_is_found(mysql_cluster, restarts):
     await replica.engine.read_status()
     commit_set = (await replica.engine.read_status()).replica_commit_set
     assert [number for _, number in commit_set.iterate_gtids()] == [flush_count + 1]
+
+
+async def start_replica_after_empty_branch(cluster):
+    """The failed statement makes MySQL log the savepoint, which is then the transaction's only content."""
+    primary, replica = await cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with primary.open_app_session() as session:
+        with pytest.raises(StatementError, match="Duplicate entry"):
+            await session.execute("XA START 'a'; INSERT INTO items VALUES ('key', ''), ('key', '')")
+        await session.execute("SAVEPOINT first; XA END 'a'; XA PREPARE 'a'; XA COMMIT 'a'")
+    applied_set = (await primary.engine.read_status()).applied_set
+    status = await replica.wait_for_status(
+        lambda status: (
+            applied_set <= status.held_set and (status.replication_error or applied_set <= status.applied_set)
+        )
+    )
+    return primary, replica, status
+
+
+@mark_mysql_limit("an applier refuses an XA PREPARE without changes, with error 3898")
+async def test_applier_applies_an_xa_transaction_with_only_a_savepoint(mysql_cluster):
+    *_, status = await start_replica_after_empty_branch(mysql_cluster)
+    assert status.replication_error is None
+
+
+async def test_empty_transactions_replace_an_xa_transaction_with_only_a_savepoint(series_cluster):
+    """The repair of docs/known-issues.md."""
+    primary, replica, status = await start_replica_after_empty_branch(series_cluster)
+    assert "3898" in status.replication_error
+    await replica.execute_as_root("STOP REPLICA SQL_THREAD")
+    for origin, number in (status.held_set - status.applied_set).iterate_gtids():
+        await replica.execute_as_root("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
+    await replica.execute_as_root("START REPLICA SQL_THREAD")
+    assert await primary.write_row("other")
+    await replica.wait_until_applied(primary)
