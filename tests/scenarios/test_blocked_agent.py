@@ -1,15 +1,11 @@
 """The event loop of each agent blocks in a system call on a file, while the servers' volumes are healthy."""
 
-import asyncio
 import contextlib
-
-import redis
-from asyncmy.errors import MySQLError
 
 from ackctl.agent.supervision.fallback import PROGRESS_TIMEOUT
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
-from ackctl.transport.addresses import parse_address
+from tests.support.open_readers import open_reader
 from tests.support.scenario import SUCCESS, TIMEOUT, assert_throughout
 from tests.support.syscall_guard import inject_fault
 
@@ -23,33 +19,6 @@ def block_agents(scenario):
             agent = scenario.fleet.find_process(scenario.fleet.get_instance(name).host)
             stack.enter_context(inject_fault(agent.pid, "%file:delay_enter=600s"))
         yield
-
-
-@contextlib.contextmanager
-def open_reader(scenario, instance):
-    """Yield a function that returns whether one open session can still read."""
-    address = parse_address(scenario.addresses[instance])
-    with contextlib.ExitStack() as stack:
-        runner = stack.enter_context(asyncio.Runner())
-        if scenario.engine == "sim":
-            connection = redis.Connection(*address, socket_timeout=TIMEOUT, protocol=2)
-            stack.callback(connection.disconnect)
-        else:
-            connection = runner.run(scenario.connect_as_application(*address))
-            stack.callback(connection.close)
-
-        def try_read():
-            try:
-                if scenario.engine == "sim":
-                    connection.send_command("GET", "key")
-                    connection.read_response()
-                else:
-                    runner.run(connection.query("SELECT COUNT(*) FROM app.single_write"))
-            except (redis.RedisError, MySQLError, OSError):
-                return False
-            return True
-
-        yield try_read
 
 
 def test_healthy_cluster_keeps_serving_and_primary_without_ackers_ends_its_sessions(start_scenario):

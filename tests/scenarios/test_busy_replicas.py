@@ -1,44 +1,15 @@
 """Replicas that lag behind locks and long statements, and ordinary maintenance on them."""
 
 import contextlib
-import subprocess
 
 import pytest
 import redis
 
 from ackctl.lab import faults
-from ackctl.lab.local.mysql import ensure_application_account
-from ackctl.lab.tools import find_program
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
+from tests.support.open_readers import open_reader
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
-
-
-@contextlib.contextmanager
-def open_reader(scenario, name):
-    """Yield a function that returns whether a read on one connection succeeds."""
-    host, port = parse_address(scenario.addresses[name])
-    if scenario.engine == "sim":
-
-        def read_key():
-            with contextlib.suppress(redis.RedisError):
-                return client.get("key") is None
-            return False
-
-        with redis.Redis(host, port, retry=None) as client:
-            yield read_key
-        return
-    account = ensure_application_account(scenario.fleet.directory)
-    command = [find_program("mysqld").with_name("mysql"), "--no-defaults", "--skip-reconnect", "-nN"]
-    command += [f"-h{host}", f"-P{port}", f"-u{account.user}", f"-p{account.password}"]
-
-    def read_row():
-        with contextlib.suppress(BrokenPipeError):
-            process.stdin.write(b"SELECT COUNT(*) FROM app.single_write;\n")
-        return bool(process.stdout.readline())
-
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
-        yield read_row
 
 
 def can_read(scenario, name):
