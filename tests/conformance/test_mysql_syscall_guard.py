@@ -75,7 +75,7 @@ async def test_server_that_is_stopped_with_its_guard_is_not_killed(mysql_cluster
     guard.suspend()
     monkeypatch.setattr(guard_monitor, "PROBE_INTERVAL", 0.001)
     with mock.patch.object(
-        guard_monitor, "is_server_stopped", wraps=guard_monitor._is_server_stopped
+        guard_monitor, "is_server_stopped", wraps=guard_monitor.is_server_stopped
     ) as check:
         watch = primary.start_task(primary.engine.watch_guard(print))
         expected_count = 3 * guard_monitor.MAX_SILENT_INTERVAL_COUNT
