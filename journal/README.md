@@ -87,6 +87,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Rollouts](decisions/rollouts.md)
 - [Comparing rows at one position, without a lock on the primary](decisions/row-verification.md)
 - [When rows are verified, and what a difference causes](decisions/row-verification-planning.md)
+- [A page check that admits no damaged clone](decisions/complete-page-check.md)
 - [Ackers that are lost without an RST](decisions/silent-ackers.md)
 - [The simulator's commit path](decisions/simulator-commit-path.md)
 - [Simulator processes and evidence](decisions/simulator-processes.md)
@@ -190,7 +191,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A clone waited for a suspended donor](bugs/clones/unresponsive-donor.md)
 - [A clone waited for its suspended relay](bugs/clones/unresponsive-relay.md)
 - [An unsynced copy was trusted after it had lost redo](bugs/clones/unsynced-copy-loses-redo.md)
-- [A clone copied damage in several page formats](bugs/clones/unverified-page-formats.md). **Partly superseded** by [row-verification](decisions/row-verification.md).
+- [A clone copied damage in several page formats](bugs/clones/unverified-page-formats.md). **Partly superseded** by [complete-page-check](decisions/complete-page-check.md).
 - [A primary resumed from an old disk beside a finished clone](bugs/clones/withdrawn-clone.md)
 
 ### Commands and rollouts

@@ -6,15 +6,14 @@ import pytest
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.cloning.page_check import find_damaged_page
 from ackctl.lab.tools import install_package
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.verification import VerificationState
-from tests.mysql.test_page_check import overwrite_bytes
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA
 from tests.support.comparisons import compare_copies, verify_copy
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
+from tests.support.pages import overwrite_bytes
 
 pytestmark = pytest.mark.mysql
 
@@ -41,7 +40,6 @@ def format_table(name):
 def damage_table(data_directory, name):
     _, offset, content, _ = DAMAGES[name]
     overwrite_bytes(data_directory / f"app/{name}.ibd", offset, content)
-    return data_directory / f"app/{name}.ibd"
 
 
 @pytest.mark.parametrize("package", ["mysql-8.4", "mysql-9"])
@@ -58,9 +56,8 @@ async def test_damage_that_the_page_check_misses_fails_the_clone_and_spares_the_
         )
         await donor.shut_down_process()
         for name in DAMAGES:
-            # The check has no key, as with a key server, and the tablespace has changed since the checkpoint.
-            path = damage_table(donor.context.data_directory, name)
-            assert find_damaged_page(path, tmp_path / "absent", checkpoint_lsn=1) is None
+            # The copy skips the page check, like one that is damaged later.
+            damage_table(donor.context.data_directory, name)
         await donor.start_process()
         await donor.promote(ack_count=None)
         await copy.engine.start_clone(donor.address, UNLIMITED_RATE)

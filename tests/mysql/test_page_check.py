@@ -1,29 +1,19 @@
 """A clone with a damaged page never becomes a copy."""
 
 import asyncio
-import os
-import subprocess
 
 import pytest
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.cloning.page_check import find_damaged_page
 from ackctl.protocol.configuration import Bootstrap
 from tests.support.agent_harness import PRIMARY, REPLICA, AgentHarness
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
+from tests.support.pages import find_damaged_page, overwrite_bytes, run_clone_check
 
 pytestmark = pytest.mark.mysql
 
 LEAF_PAGE_NUMBER = 7
-
-
-def overwrite_bytes(path, offset, content):
-    """Return the previous content."""
-    with path.open("r+b", buffering=0) as file:
-        previous_content = os.pread(file.fileno(), len(content), offset)
-        os.pwrite(file.fileno(), content, offset)
-    return previous_content
 
 
 @pytest.mark.parametrize("page_size", [4096, 16384])
@@ -56,17 +46,15 @@ async def test_check_accepts_each_format_and_finds_its_damage(tmp_path, mysqld_p
         await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
         await get_result(recipient.engine.wait_for_exit())
 
-        async def run_check():
-            command = recipient.engine.get_clone_check_command()
-            result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
-            return result.returncode, result.stderr.strip()
-
-        assert await run_check() == (0, "")
+        assert await run_clone_check(recipient) == (0, "")
         for name, (_, size) in tables.items():
             path, start = recipient.context.data_directory / f"app/{name}.ibd", LEAF_PAGE_NUMBER * size
             for offset, content in ((start + 512, b"damage"), (start, bytes(512)), (start, bytes(size))):
                 intact_content = overwrite_bytes(path, offset, content)
-                assert await run_check() == (1, f"page {LEAF_PAGE_NUMBER} of app/{name}.ibd is damaged")
+                assert await run_clone_check(recipient) == (
+                    1,
+                    f"page {LEAF_PAGE_NUMBER} of app/{name}.ibd is damaged",
+                )
                 overwrite_bytes(path, offset, intact_content)
 
 

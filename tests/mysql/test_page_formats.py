@@ -1,16 +1,26 @@
 """The page check on a clone with transparent compression, legacy checksums and several descriptor pages."""
 
 import asyncio
+import itertools
+import pickle
+import random
 import shutil
 
+import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.cloning import page_check
-from tests.mysql.test_page_check import LEAF_PAGE_NUMBER, overwrite_bytes
+from ackctl.engines.mysql.cloning import page_files
+from ackctl.engines.mysql.cloning.page_check import find_clone_damage
+from ackctl.engines.mysql.cloning.page_files import CloneLayout, KeySource
+from ackctl.engines.mysql.cloning.tablespace_check import TablespaceCheck
+from ackctl.engines.mysql.formats import pages as page_format
+from ackctl.engines.mysql.formats.pages import Tablespace, decode_pages
+from tests.mysql.test_page_check import LEAF_PAGE_NUMBER
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result
-from tests.support.known_issues import mark_known_issue
+from tests.support.pages import compute_verdict, find_damaged_page, overwrite_bytes
 
 pytestmark = pytest.mark.mysql
 
@@ -51,6 +61,15 @@ async def create_clone(directory, mysqld_path):
         await donor.execute_as_root(
             "ALTER TABLE app.indexed ADD KEY (value(200)); FLUSH TABLES app.indexed FOR EXPORT"
         )
+        await create_table("large_values", "", "RANDOM_BYTES(1000)", 3)
+        await donor.execute_as_root(
+            "UPDATE app.large_values SET value = REPEAT(value, 100); "
+            "CREATE TABLE app.special (shape POINT NOT NULL SRID 0, body TEXT, "
+            "SPATIAL (shape), FULLTEXT (body)); "
+            "INSERT INTO app.special SELECT POINT(id, id % 50), UUID() FROM app.indexed; "
+            "SET GLOBAL innodb_optimize_fulltext_only = ON; OPTIMIZE TABLE app.special; "
+            "FLUSH TABLES app.large_values, app.special FOR EXPORT"
+        )
         for name, (algorithm, options, _) in FORMATS.items():
             await donor.execute_as_root(f"SET GLOBAL innodb_checksum_algorithm = {algorithm}")
             await create_table(name, options, "REPEAT(UUID(), 6)", 4000)
@@ -58,7 +77,7 @@ async def create_clone(directory, mysqld_path):
         await get_result(recipient.engine.wait_for_exit())
         context = recipient.context
         data_directory = context.data_directory
-        assert page_check.find_clone_damage(data_directory, data_directory, context.keyring_path) is None
+        assert find_clone_damage(CloneLayout.from_context(context), None) is None
         output_directory = shutil.copytree(data_directory / "app", directory / "cloned")
         shutil.copyfile(context.keyring_path, output_directory / "keys.json")
         shutil.copytree(data_directory / REDO_DIRECTORY_NAME, output_directory / REDO_DIRECTORY_NAME)
@@ -77,7 +96,7 @@ def check_damage(cloned_directory, tmp_path):
     def find_page(name, offset, content, checkpoint_lsn=2**63, keyring_name="keys.json"):
         path = shutil.copyfile(cloned_directory / f"{name}.ibd", tmp_path / "damaged.ibd")
         overwrite_bytes(path, offset, content)
-        return page_check.find_damaged_page(path, cloned_directory / keyring_name, checkpoint_lsn)
+        return find_damaged_page(path, cloned_directory / keyring_name, checkpoint_lsn)
 
     return find_page
 
@@ -93,7 +112,7 @@ def test_damage_is_found_in_every_page_format(cloned_directory, check_damage):
 
 
 def test_legacy_checksums_are_verified_in_each_batch(check_damage, monkeypatch):
-    monkeypatch.setattr(page_check, "_LEGACY_BATCH_SIZE", 20 * PAGE_SIZE)
+    monkeypatch.setattr(page_files, "_READ_SIZE", 20 * PAGE_SIZE)
     assert check_damage("legacy", 30 * PAGE_SIZE + 200, b"damage") == 30
 
 
@@ -121,11 +140,74 @@ def test_empty_page_is_found_if_its_descriptor_ends_at_the_checkpoint(cloned_dir
     assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), descriptor_lsn) == number
 
 
-@mark_known_issue("only the redo log shows whether recovery initializes a page")
+def read_pages(path):
+    """Return the tablespace of `path`, its key, and its decoded pages."""
+    content = path.read_bytes()
+    tablespace = Tablespace.from_first_page(content)
+    key = KeySource(path.with_name("keys.json"), None).find_key(tablespace, content[:PAGE_SIZE])
+    pages = np.frombuffer(bytearray(content), np.uint8).reshape(-1, tablespace.page_size)
+    decode_pages(tablespace, pages, key)
+    return tablespace, key, pages
+
+
+@pytest.mark.parametrize("checkpoint_lsn", [1, 2**63])
+def test_no_zeroed_page_of_any_tablespace_is_accepted(cloned_directory, checkpoint_lsn):
+    paths = sorted(cloned_directory.glob("*.ibd"))
+    assert any(path.name.startswith("fts_") for path in paths)
+    for path in paths:
+        tablespace, _, pages = read_pages(path)
+        numbers = set(np.flatnonzero(tablespace.find_allocated(pages[0])).tolist()) - {0}
+        numbers -= set(range(64, 192) if path.name == "ibdata1.ibd" else ())
+        pages[[number for number in numbers if number < len(pages)]] = 0
+        (check := TablespaceCheck(tablespace)).add_pages(0, pages)
+        damaged, deferred, is_complete = check.compute_verdict(checkpoint_lsn)
+        assert numbers <= {*damaged, *deferred} or not is_complete, path.name
+        assert is_complete == (pages[0, 25] == 8), path.name
+        assert checkpoint_lsn > 1 or not damaged, path.name
+
+
 @pytest.mark.parametrize("name", SERVER_FILE_NAMES)
-def test_empty_page_of_a_server_tablespace_is_found(cloned_directory, check_damage, name):
+def test_empty_page_of_a_server_tablespace_is_found(cloned_directory, tmp_path, name):
     number, descriptor_lsn = find_old_page(cloned_directory, name)
-    assert check_damage(name, number * PAGE_SIZE, bytes(PAGE_SIZE), descriptor_lsn - 1) == number
+    path = shutil.copyfile(cloned_directory / f"{name}.ibd", tmp_path / name)
+    overwrite_bytes(path, number * PAGE_SIZE, bytes(PAGE_SIZE))
+    keyring_path = cloned_directory / "keys.json"
+    assert number in compute_verdict(path, keyring_path, descriptor_lsn - 1).deferred_numbers
+    assert number in compute_verdict(path, keyring_path, 2**63).damaged_numbers
+
+
+def test_misplaced_missing_and_keyless_pages_are_not_accepted(cloned_directory, check_damage, tmp_path):
+    content, keyring_path = (cloned_directory / "encrypted.ibd").read_bytes(), cloned_directory / "keys.json"
+    next_page = content[LEAF_OFFSET + PAGE_SIZE :][:PAGE_SIZE]
+    assert check_damage("encrypted", LEAF_OFFSET, next_page) == LEAF_PAGE_NUMBER
+    assert check_damage("encrypted", LEAF_OFFSET + 34, b"\xff") == LEAF_PAGE_NUMBER
+    assert check_damage("encrypted", 24, b"\xff") == 0
+    (path := tmp_path / "damaged.ibd").write_bytes(content[:LEAF_OFFSET])
+    assert find_damaged_page(path, keyring_path, 2**63) == LEAF_PAGE_NUMBER
+    path.write_bytes(bytes(PAGE_SIZE) + content[PAGE_SIZE:])
+    assert compute_verdict(path, keyring_path, 2**63) == ([], [], False)
+    assert compute_verdict(cloned_directory / "encrypted.ibd", tmp_path / "absent", 2**63) == ([], [], False)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_verdict_is_independent_of_the_order_and_the_division_of_blocks(cloned_directory, seed):
+    generator, (tablespace, _, pages) = random.Random(seed), read_pages(cloned_directory / "small_pages.ibd")
+    allocated_numbers = np.flatnonzero(tablespace.find_allocated(pages[1024])) + 1024
+    zeroed, changed, torn, torn_later = generator.sample(allocated_numbers[2:].tolist(), 4)
+    blocks = [(number, pages[number : number + 1].copy(), 1) for number in (0, torn, torn_later)]
+    pages[zeroed] = 0
+    for page in (pages[0], pages[changed], pages[torn], blocks[-1][1][0]):
+        page[500] ^= 1
+    ends = [0, *sorted(generator.sample(range(1, len(pages)), 20)), len(pages)]
+    blocks += [(start, pages[start:end], 0) for start, end in itertools.pairwise(ends)]
+    generator.shuffle(blocks)
+    total, *checks = (TablespaceCheck(tablespace) for _ in range(4))
+    for number, block, stage in blocks:
+        generator.choice(checks).add_pages(number * tablespace.page_size, block, stage)
+    for check in checks:
+        total.merge_check(pickle.loads(pickle.dumps(check)))
+    assert total.compute_verdict(2**63) == (sorted([zeroed, changed, torn_later]), [], True)
+    assert total.compute_verdict(1) == (sorted([changed, torn_later]), [zeroed], True)
 
 
 def test_page_that_an_index_build_has_not_written_yet_is_no_damage(cloned_directory, tmp_path):
@@ -138,21 +220,31 @@ def test_page_that_an_index_build_has_not_written_yet_is_no_damage(cloned_direct
         start for start in range(0, len(content), PAGE_SIZE) if any(content[start : start + 38])
     )
     overwrite_bytes(path, last_offset, bytes(PAGE_SIZE))
-    arguments = (tmp_path, tmp_path, cloned_directory / "keys.json")
-    assert page_check.find_clone_damage(*arguments) is not None
+    shutil.copyfile(cloned_directory / "ibdata1.ibd", tmp_path / "ibdata1.#clone")
+    arguments = (CloneLayout(*[str(tmp_path)] * 3, str(cloned_directory / "keys.json")), None)
+    overwrite_bytes(redo_directory / "#ib_redo0", 520, (2**63).to_bytes(8))
+    assert "app/indexed.ibd" in find_clone_damage(*arguments)
+    # The root is still empty, and the build has kept the page in memory past the checkpoint.
+    tablespace, _, pages = read_pages(cloned_directory / "indexed.ibd")
+    pages[last_offset // PAGE_SIZE], pages[4, 54:56] = 0, 0
+    pages[4, :4] = list(bytes.fromhex("deadbeef"))
+    (check := TablespaceCheck(tablespace)).add_pages(0, pages)
+    assert check.compute_verdict(2**63) == ([], [last_offset // PAGE_SIZE], True)
     # The checkpoint precedes the build.
     overwrite_bytes(redo_directory / "#ib_redo0", 520, (1).to_bytes(8))
-    assert page_check.find_clone_damage(*arguments) is None
+    assert find_clone_damage(*arguments) is None
 
 
 @pytest.mark.parametrize("block_size", [512, 4096])
 def test_compressed_and_encrypted_page_of_version_1_is_verified(cloned_directory, check_damage, block_size):
     """MySQL 8.0.19 encrypts up to the end of the file system's block."""
     content = (cloned_directory / "lz4_encrypted.ibd").read_bytes()
-    cipher = page_check._Tablespace(content, cloned_directory / "keys.json")._cipher
+    _, key, _ = read_pages(cloned_directory / "lz4_encrypted.ibd")
+    cipher = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector))
     page = content[LEAF_OFFSET : LEAF_OFFSET + PAGE_SIZE]
     end = 38 + int.from_bytes(page[32:34])
-    data = page_check._decrypt_page(cipher, page, end, page[24:26])[38:end] + bytes(-end % block_size)
+    page_format._decrypt_data(block := np.array([list(page)], np.uint8), key, end)
+    data = block[0, 38:end].tobytes() + bytes(-end % block_size)
     data = cipher.encryptor().update(data) + data[len(data) // 16 * 16 :]
     page = page[:26] + b"\1" + page[27:38] + data[:-32] + cipher.encryptor().update(data[-32:])
     assert check_damage("lz4_encrypted", LEAF_OFFSET, page) is None

@@ -22,4 +22,6 @@ The test builds its pages from the layout in MySQL's source, and 8.4 read both k
 `CHECK TABLE` was tried in its place, on 8.4 with one changed bit in an encrypted table. It reported `OK` for a page of a large value, and the server aborted at an index page.
 A fix would have to read every column after the first start and take a crash for its result, without telling that from other crashes. [Row verification](../../decisions/row-verification.md) now does that, and tells the crashes apart by the thread in the error log.
 
-**Test.** `tests/mysql/test_page_formats.py`, in which the zeroed pages of the server's own tablespaces are expected to fail, and `tests/mysql/test_damaged_rows.py`.
+**Test.** `tests/mysql/test_page_formats.py` and `tests/mysql/test_damaged_rows.py`.
+
+**Later.** [A later decision](../../decisions/complete-page-check.md) closes what remained.

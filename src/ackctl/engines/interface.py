@@ -237,8 +237,12 @@ class Engine(ABC):
         """Return a command that fails, with the cause on stderr, if the received clone is damaged."""
         return []
 
+    def get_clone_check_input(self, donor_address: str) -> bytes:
+        """Return the stdin of the check's command, with which it can ask the donor. It can hold secrets."""
+        return b""
+
     async def find_clone_defect(self) -> str | None:
-        """Return which data a completed clone lacks. Call before it applies a transaction."""
+        """Return what a completed clone lacks or has damaged. Call before it applies a transaction."""
         return None
 
     async def add_purged_set(self, gtid_set: GtidSet) -> None:

@@ -10,6 +10,7 @@ from ackctl.agent.instance.instance import Instance
 from ackctl.agent.provisioning.start_pacer import pace_clone_check
 from ackctl.agent.resources.cpu_priority import lower_cpu_priority
 from ackctl.engines.process_work import ProcessWorkMeter
+from ackctl.protocol.configuration import CloneOrder
 from ackctl.protocol.instance.activity import (
     PAGE_CHECK_DETAIL,
     ActivityKind,
@@ -28,8 +29,11 @@ async def find_clone_damage(instance: Instance) -> str | None:
         return None
     attempt = instance.state_file.current.provisioning.attempt or 0
     clone = (instance.observation and instance.observation.clone) or CloneProgress(attempt=attempt)
-    child = await asyncio.create_subprocess_exec(*command, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
-    output, meter, progress = asyncio.create_task(child.communicate()), ProcessWorkMeter(), None
+    order, engine = instance.configuration.provisioning, instance.engine
+    stdin = engine.get_clone_check_input(order.donor.address) if isinstance(order, CloneOrder) else b""
+    child = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    # Without input, `communicate` would leave the pipe open.
+    output, meter, progress = asyncio.create_task(child.communicate(stdin + b"\n")), ProcessWorkMeter(), None
     pacing = asyncio.create_task(pace_clone_check(instance, child.pid))
     try:
         await asyncio.to_thread(lower_cpu_priority, child.pid)

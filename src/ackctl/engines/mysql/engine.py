@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import shlex
 import signal
-import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -12,7 +11,6 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from ackctl.config.mysql_log_paths import REDO_OPTION
 from ackctl.config.spec import EngineSettings
 from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.interface import (
@@ -38,6 +36,8 @@ from ackctl.engines.mysql.checks.temporary_space import free_temporary_space
 from ackctl.engines.mysql.clients import client_sessions, locks, procedure_calls
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import clone, deadlock, donor, page_check
+from ackctl.engines.mysql.cloning.deferred_pages import DeferredPageCheck
+from ackctl.engines.mysql.cloning.page_files import CloneLayout, KeyServer
 from ackctl.engines.mysql.configuration import files, keyring, option_check, temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import (
     find_server_process,
@@ -120,6 +120,7 @@ class MysqlEngine(Engine):
         super().__init__(context)
         self._imported_server = load_imported_server(context.runtime_directory)
         self._process = ServerProcess(context, self._imported_server)
+        self._deferred_page_check = DeferredPageCheck()
         self._current_connection: _Connection | None = None
         self._declared_settings = context.settings
         self._declared_secrets: tuple[str, ...] | None = None
@@ -711,11 +712,16 @@ class MysqlEngine(Engine):
         return self._current_connection.donor_monitor.precondition_error if self._current_connection else None
 
     def get_clone_check_command(self) -> list[str]:
-        paths = (self.context.data_directory, self._get_log_base(REDO_OPTION), self.context.keyring_path)
-        return [sys.executable, "-P", "-m", page_check.__name__, *map(str, paths)]
+        return CloneLayout.from_context(self.context).create_command(page_check.__name__)
+
+    def get_clone_check_input(self, donor_address: str) -> bytes:
+        return msgspec.json.encode(KeyServer(clone.create_endpoint(self.context), donor_address))
 
     async def find_clone_defect(self) -> str | None:
-        return await self._connection.maintenance.omitted_data.find_clone_defect()
+        damage = await self._deferred_page_check.find_damage(
+            self.context, self.read_port(), self._connection.control
+        )
+        return damage or await self._connection.maintenance.omitted_data.find_clone_defect()
 
     async def add_purged_set(self, gtid_set: GtidSet) -> None:
         async with self._connection.control.acquire() as session:

@@ -93,9 +93,13 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
     certificate_path: str
     key_path: str
 
-    async def connect_to_donor(self, address: str) -> DonorConnection:
+    def create_client_context(self) -> ssl.SSLContext:
         tls = ssl.create_default_context(cafile=self.authority_path)
         tls.check_hostname, tls.verify_flags = False, ssl.VERIFY_DEFAULT
+        return tls
+
+    async def connect_to_donor(self, address: str) -> DonorConnection:
+        tls = self.create_client_context()
         timeouts = (f"{name}_timeout = {MAX_NETWORK_TIMEOUT}" for name in ("wait", "net_read", "net_write"))
         statement = f"SET {', '.join(timeouts)}".encode()
 

@@ -25,6 +25,12 @@ def list_page_files(data_directory: Path, *, is_receiving: bool) -> dict[str, Pa
     return paths
 
 
+def list_system_files(data_directory: Path, data_file_path: str, *, is_receiving: bool) -> list[Path]:
+    """Return the system tablespace's files in their order. `data_file_path` is innodb_data_file_path."""
+    suffix = _CLONED_FILE_SUFFIX if is_receiving else ""
+    return [data_directory / (item.partition(":")[0] + suffix) for item in data_file_path.split(";") if item]
+
+
 def has_complete_clone(data_directory: Path) -> bool:
     """InnoDB replaces the error file with the fix file after the copy, and that with the recovery file."""
     names = {path.name for path in data_directory.glob("#clone/*")}

@@ -19,14 +19,6 @@ def _compute_hashes(rows: NDArray[np.uint8]) -> NDArray[np.uint32]:
     return hashes
 
 
-def find_legacy_mismatch(pages_by_number: dict[int, bytes]) -> int | None:
-    """Return the number of the first page whose header or trailer lacks its legacy checksum."""
-    if not pages_by_number:
-        return None
-    rows = np.frombuffer(b"".join(pages_by_number.values()), np.uint8).reshape(len(pages_by_number), -1)
-    header_checksums = _compute_hashes(rows[:, 4:26]) + _compute_hashes(rows[:, 38:-8])
-    checksums = zip(header_checksums.tolist(), _compute_hashes(rows[:, :26]).tolist(), strict=True)
-    for (number, page), expected in zip(pages_by_number.items(), checksums, strict=True):
-        if (int.from_bytes(page[:4]), int.from_bytes(page[-8:-4])) != expected:
-            return number
-    return None
+def compute_legacy_checksums(pages: NDArray[np.uint8]) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    """Return the checksums for the header and for the trailer of each row of `pages`."""
+    return _compute_hashes(pages[:, 4:26]) + _compute_hashes(pages[:, 38:-8]), _compute_hashes(pages[:, :26])

@@ -1,0 +1,125 @@
+"""Fetches a server's clear tablespace keys over TLS, whatever its keyring.
+
+The page stage of a clone sends the first page of each encrypted tablespace with its key in the clear. A clone
+that reconnects and reports its file stage as received gets there at once. This behavior is undocumented.
+"""
+
+import asyncio
+import contextlib
+import resource
+import struct
+from pathlib import Path
+
+from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection
+from ackctl.engines.mysql.connection.wire import PacketConnection
+from ackctl.engines.mysql.formats.key_record import TablespaceKey, parse_clear_key_record
+from ackctl.engines.mysql.formats.pages import Tablespace
+
+FETCH_TIMEOUT = 120.0
+START_TIMEOUT = 10.0
+"""A server donates one clone at a time, and the recipients of a chain all fetch their keys at once."""
+START_INTERVAL = 0.1
+
+_INIT, _REINIT, _EXECUTE, _ACK = 1, 3, 4, 5
+_LOCATORS, _DESCRIPTOR, _DATA, _COMPLETE, _ERROR = b"\1", b"\2", b"\3", b"\x63", b"\x64"
+_PROTOCOL_VERSION, _DESCRIPTOR_VERSION, _INNODB_TYPE = 0x102, 100, 12
+_DDL_SETTINGS = 0x80000000 | 300
+"""The flag that omits the backup lock, and the seconds for which the donor waits for a running DDL."""
+_EMPTY_LOCATOR = struct.pack(">III22x", _DESCRIPTOR_VERSION, 34, 1)
+_STATE_DESCRIPTOR = struct.Struct(">11xII4xI")
+"""InnoDB's descriptor type, the stage and its count of chunks. The last byte is 0 at the end of a stage."""
+_STATE_TYPE, _FILE_STAGE = 3, 2
+_ACK_FLAG = b"\2"
+
+
+def disable_core_dumps() -> None:
+    """Call in each process that holds keys or clear pages."""
+    Path("/proc/self/coredump_filter").write_text("0")
+    # Linux ignores every limit but 1 if it pipes the dump to a program.
+    limit = 1 if resource.getrlimit(resource.RLIMIT_CORE)[1] else 0
+    resource.setrlimit(resource.RLIMIT_CORE, (limit, limit))
+
+
+class _CloneSession:
+    def __init__(self, connection: DonorConnection) -> None:
+        self.connection = connection
+        self.locator = b""
+        self._packets = PacketConnection(connection.socket)
+
+    async def start_clone(self, command: int, locator: bytes) -> None:
+        header = struct.pack("<BIIBI", command, _PROTOCOL_VERSION, _DDL_SETTINGS, _INNODB_TYPE, len(locator))
+        await self.connection.send_request(header + locator)
+        while (packet := await self.read_packet()) != _COMPLETE:
+            if packet.startswith(_LOCATORS):
+                self.locator = packet[10:]
+        await self.connection.send_request(bytes([_EXECUTE]))
+
+    async def read_packet(self) -> bytes:
+        """Acknowledge the end of each stage."""
+        if (packet := await self._packets.read_packet()).startswith(_ERROR):
+            code, message = int.from_bytes(packet[1:5], "little"), packet[5:].decode(errors="replace")
+            raise CloneStreamError(f"the donor reported error {code}: {message}")
+        if _parse_state(packet) and packet[-1] == 0:
+            descriptor = packet[3:-1] + _ACK_FLAG
+            header = struct.pack("<BIBI", _ACK, 0, _INNODB_TYPE, len(self.locator))
+            await self.connection.send_request(
+                header + self.locator + struct.pack("<I", len(descriptor)) + descriptor
+            )
+        return packet
+
+
+def _parse_state(packet: bytes) -> tuple[int, int] | None:
+    """Return the stage and its count of chunks, if `packet` begins or ends a stage."""
+    if not packet.startswith(_DESCRIPTOR) or len(packet) < _STATE_DESCRIPTOR.size:
+        return None
+    kind, stage, chunk_count = _STATE_DESCRIPTOR.unpack_from(packet)
+    return (stage, chunk_count) if kind == _STATE_TYPE else None
+
+
+def _create_resume_locator(locator: bytes, chunk_count: int) -> bytes:
+    """Append the file stage, one task, no partial chunk, and a bitmap in which every chunk is received."""
+    words = [2 ** min(32, chunk_count - first) - 1 for first in range(0, chunk_count, 32)]
+    progress = struct.pack(f">BBII{len(words)}I", _FILE_STAGE, 1, 0, len(words), *words)
+    return struct.pack(">II", _DESCRIPTOR_VERSION, 32 + len(progress)) + locator[8:32] + progress
+
+
+async def _open_session(
+    endpoint: CloneEndpoint, address: str, command: int, locator: bytes, cleanup: contextlib.AsyncExitStack
+) -> _CloneSession:
+    deadline = asyncio.get_running_loop().time() + START_TIMEOUT
+    while True:
+        async with contextlib.AsyncExitStack() as attempt:
+            session = _CloneSession(await endpoint.connect_to_donor(address))
+            attempt.push_async_callback(session.connection.close)
+            try:
+                await session.start_clone(command, locator)
+            except CloneStreamError:
+                if asyncio.get_running_loop().time() >= deadline:
+                    raise
+            else:
+                cleanup.push_async_exit(attempt.pop_all())
+                return session
+        await asyncio.sleep(START_INTERVAL)
+
+
+async def fetch_tablespace_keys(endpoint: CloneEndpoint, address: str) -> dict[int, TablespaceKey]:
+    """Return the keys of the server at `address` by space ID, or raise `CloneStreamError` or `OSError`.
+
+    The server must not be donating. A rotation of the master key changes none of these keys, but a tablespace
+    can get a new one: compare each with `TablespaceKey.matches_record`. Call `disable_core_dumps` first.
+    """
+    keys = {}
+    async with contextlib.AsyncExitStack() as cleanup, asyncio.timeout(FETCH_TIMEOUT):
+        session = await _open_session(endpoint, address, _INIT, _EMPTY_LOCATOR, cleanup)
+        while not (state := _parse_state(packet := await session.read_packet())) or state[0] != _FILE_STAGE:
+            if packet == _COMPLETE:
+                raise CloneStreamError(f"the clone from {address} has no file stage")
+        session.connection.socket.close()
+        locator = _create_resume_locator(session.locator, state[1])
+        session = await _open_session(endpoint, address, _REINIT, locator, cleanup)
+        while (packet := await session.read_packet()) != _COMPLETE:
+            if packet.startswith(_DATA) and not any(packet[5:9]):
+                tablespace = Tablespace.from_first_page(page := packet[1:])
+                if key := parse_clear_key_record(tablespace.get_key_record(page)):
+                    keys[tablespace.space_id] = key
+    return keys
