@@ -17,7 +17,6 @@ pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 def test_failover_stops_readers_until_their_sets_are_checked(start_scenario, mysqld_path):
     def read_log(instance, reader_set):
         """Return the reader's set after the end of the log, or None if the server refuses it."""
-        addresses = {item.name: item.address for item in scenario.get_status().instances}
         host, port = parse_address(addresses[instance])
         command = [
             mysqld_path.with_name("mysqlbinlog"),
@@ -43,24 +42,28 @@ def test_failover_stops_readers_until_their_sets_are_checked(start_scenario, mys
     with start_scenario(rate=0.001, commit_timeout="2s", replicas=2, ack_floor=1, host_count=4) as scenario:
         scenario.run_as_root(scenario.primary, "CREATE USER reader")
         scenario.run_as_root(scenario.primary, "GRANT REPLICATION SLAVE, CONNECTION_ADMIN ON *.* TO reader")
+        addresses = scenario.addresses
         snapshot_set = GtidSet.parse(scenario.run_as_root(scenario.primary, "SELECT @@gtid_executed")[0][0])
         scenario.fleet.run_command("switchover", CLUSTER, "--wait")
         primary = wait_for_successor(scenario.primary).primary
         valid_set = read_log(primary, snapshot_set)
         assert valid_set and not scenario.get_events("log_readers_stopped")
 
+        # A failover would stop the primary before a delayed reader has connected.
+        controller_outage = scenario.inject(faults.Kill("controllers"))
         with scenario.inject(faults.Partition(tuple(scenario.addresses.keys() - {primary}), peers=primary)):
             assert scenario.write(primary) != SUCCESS
             invalid_set = read_log(primary, valid_set)
             scenario.inject(faults.Kill(primary))
+            controller_outage.heal()
             scenario.wait_for_events("tail_cut")
         wait_for_successor(primary)
         scenario.wait_for_events("log_readers_stopped")
         assert not scenario.get_events("start_clone")
         scenario.resize(replicas=3)
         scenario.wait_for_events("complete_resize")
-        names = [instance.name for instance in scenario.wait_until_ready().instances]
-        assert [read_log(name, item) for name in names for item in (valid_set, invalid_set)] == [None] * 8
+        addresses = {item.name: item.address for item in scenario.wait_until_ready().instances}
+        assert [read_log(name, item) for name in addresses for item in (valid_set, invalid_set)] == [None] * 8
         scenario.fleet.run_command("verify", CLUSTER, "--wait")
 
         refusal = resume_reader(invalid_set)
