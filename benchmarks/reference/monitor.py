@@ -57,6 +57,7 @@ class Monitor:
         self.counters: list[CounterSample] = []
         self._fleet = fleet
         self._cpusets = {name: host.cpuset for name, host in fleet.hosts.items()} | {HARNESS: harness_cpuset}
+        self._cores = {core for cpuset in self._cpusets.values() for core in cpuset.cores}
         self._locations: dict[str, InstanceLocation] = {}
         self._process_seconds: dict[int, float] = {}
         self._kind_seconds: dict[str, Counter[str]] = {name: Counter() for name in self._cpusets}
@@ -103,6 +104,11 @@ class Monitor:
                 # The switch's end of the link receives what the host sends.
                 sizes = {"sent_bytes": links[name].bytes_recv, "received_bytes": links[name].bytes_sent}
                 sample.hosts[name] |= host.disk.read_counters() | sizes
+            core_times = [item for core, item in enumerate(psutil.cpu_times(True)) if core in self._cores]
+            sample.hosts[HARNESS] |= {
+                "machine_busy": sum(t.user + t.nice + t.system + t.irq + t.softirq for t in core_times),
+                "machine_steal": sum(t.steal for t in core_times),
+            }
             self.counters.append(sample)
             time.sleep(COUNTER_INTERVAL)
 

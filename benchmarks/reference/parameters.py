@@ -82,6 +82,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     verifies_rows: bool = False
     """End with `ackctl verify`."""
 
+    core_weights: dict[Side | Literal["harness"], Positive] = {}
+    """Overrides the shares of the cores, which for each host and the harness are those of `_CORE_WEIGHTS`."""
     server_options: dict[str, str] = {}
     cluster_keys: dict[str, Any] = {}
     """Further keys of the resized cluster in the fleet file."""
@@ -195,7 +197,8 @@ def assign_cores(cores: list[int], parameters: Parameters) -> dict[str, list[int
     """
     sides = parameters.host_sides
     short_hosts = [name for name, side in sides.items() if parameters.get_limit(side) == "cpu"]
-    weights = {"harness": _CORE_WEIGHTS["harness"]} | {name: _CORE_WEIGHTS[sides[name]] for name in sides}
+    side_weights = _CORE_WEIGHTS | parameters.core_weights
+    weights = {name: side_weights[side] for name, side in ({"harness": "harness"} | sides).items()}
     short_count = parameters.short_core_count
     if len(cores) < 2 * len(weights):
         shared_cores = (cores[:-short_count] if short_hosts else cores) or cores

@@ -1,6 +1,7 @@
 """Formats a run's result: a table of each host's usage in each phase, and a short summary."""
 
 from benchmarks.reference.fleet import Json
+from benchmarks.reference.monitor import HARNESS
 from benchmarks.reference.parameters import MB
 
 MAX_SUMMARY_LENGTH = 1790
@@ -87,7 +88,12 @@ def _format_hosts(result: Json) -> str:
         )
 
     hosts = (f"{name} {format_host(phases)}" for name, phases in result["usage"].items())
-    return f"cores and disk MB/s, baseline>copy: {', '.join(hosts)}"
+    machine = result["usage"][HARNESS]["total"]
+    other_cores = machine["machine_busy"] - sum(phases["total"]["cpu"] for phases in result["usage"].values())
+    return (
+        f"cores and disk MB/s, baseline>copy: {', '.join(hosts)}; "
+        f"kernel and other programs {other_cores:.1f} cores, steal {machine['machine_steal']:.1f}"
+    )
 
 
 def format_summary(title: str, result: Json) -> str:

@@ -1,12 +1,13 @@
 """The measured part of a run: the operation under load, and the checks."""
 
+import contextlib
 import dataclasses
 import json
 import time
 from pathlib import Path
 
 from ackctl.lab.checker import Checker
-from ackctl.lab.errors import LabError
+from ackctl.lab.errors import LabError, WaitTimeoutError
 from ackctl.lab.load import LoadGenerator
 from ackctl.lab.waiting import wait_until
 from benchmarks.reference.analysis import Recording, analyze_recording
@@ -22,6 +23,8 @@ from benchmarks.reference.workload import (
 
 FINAL_DURATION = 2.0
 """The load continues this long after the operation, so that a stall at its end is measured whole."""
+FINAL_TIMEOUT = 30.0
+"""For a cluster to become ready without load or limits. The checker compares only a ready one's copies."""
 MIN_MEASURED_DURATION = 5.0
 OUTAGE_DURATION = 3.0
 """From the promotion of a successor until the failed host returns."""
@@ -61,6 +64,8 @@ class Run:
             self._setup.share_cores(is_shared=True)
             result = analyze_recording(recording, histories)
             self._log_message("checks")
+            with contextlib.suppress(WaitTimeoutError):
+                self._fleet.wait_until_ready(FINAL_TIMEOUT)
             if parameters.verifies_rows:
                 result["verify_seconds"] = self._verify_rows()
             statuses = self._fleet.get_statuses()
@@ -70,6 +75,7 @@ class Run:
         self._problems += [f"{item.cluster}: {item.kind}: {item.message}" for item in report.violations]
         return result | {
             "events": self._fleet.call_api("/v1/events?limit=1000")["events"],
+            "final_status": statuses,
             "checked_write_count": sum(item.success_count for item in report.clusters),
             "compared_copy_count": sum(len(item.compared_copies) for item in report.clusters),
             "uncompared_copy_count": sum(len(item.uncompared_copies) for item in report.clusters),
@@ -149,7 +155,10 @@ class Run:
             stock_recipient.clone_instance(donor_address, parameters.clone_rate * MB, parameters.timeout)
         elif parameters.operation == "control":
             time.sleep(parameters.control_duration)
-        self._follow_operation(recording, generator)
+        if parameters.operation in ("control", "stock_clone"):
+            recording.ready_at = time.monotonic()
+        else:
+            self._follow_operation(recording, generator)
         recording.end = max(time.monotonic(), recording.start + MIN_MEASURED_DURATION)
         time.sleep(recording.end - time.monotonic() + FINAL_DURATION)
         return dataclasses.replace(recording, statuses=recording.statuses[:], counters=recording.counters[:])

@@ -21,7 +21,7 @@ from benchmarks.reference.parameters import Parameters
 from benchmarks.reference.workload import CLUSTER, Cluster, create_spec, insert_rows, plan_clusters
 
 SETUP_CLONE_RATE = "2GB/s"
-FLUSH_TIMEOUT = 30.0
+FLUSH_STALL_TIMEOUT = 3.0
 MAX_DIRTY_PAGE_COUNT = 500
 _DIRTY_PAGE_QUERY = "SHOW GLOBAL STATUS LIKE 'Innodb_buffer_pool_pages_dirty'"
 _SET_IO_CAPACITY = "SET GLOBAL innodb_io_capacity = {}, GLOBAL innodb_io_capacity_max = {}"
@@ -131,11 +131,13 @@ class Setup:
             capacities = {name: [self.parameters.io_capacities] for name in capacities}
         self.query_members("SET GLOBAL innodb_io_capacity_max = 200000")
         self.query_members("SET GLOBAL innodb_io_capacity = 100000")
-        deadline = time.monotonic() + FLUSH_TIMEOUT
-        while time.monotonic() < deadline and any(
-            int(rows[0][1]) > MAX_DIRTY_PAGE_COUNT for rows in self.query_members(_DIRTY_PAGE_QUERY).values()
-        ):
+        min_count, deadline = math.inf, math.inf
+        while min_count > MAX_DIRTY_PAGE_COUNT and time.monotonic() < deadline:
+            count = max(int(rows[0][1]) for rows in self.query_members(_DIRTY_PAGE_QUERY).values())
+            if count < min_count:
+                min_count, deadline = count, time.monotonic() + FLUSH_STALL_TIMEOUT
             time.sleep(STATUS_INTERVAL)
+        self.log_message(f"at most {min_count} dirty pages remain")
         for location in self._list_members():
             asyncio.run(query_as_root(location, _SET_IO_CAPACITY.format(*capacities[location.name][0])))
         for host in self.fleet.hosts.values():

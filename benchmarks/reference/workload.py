@@ -65,7 +65,7 @@ def plan_clusters(parameters: Parameters) -> list[Cluster]:
     names = [CLUSTER, SECOND_CLUSTER] if is_concurrent else [CLUSTER]
     size, row_rate = parameters.data_size * MB / len(names), parameters.row_rate / len(names)
     hosts = tuple(parameters.host_sides)[:3]
-    neighbor_size = size / 2 if is_concurrent else parameters.neighbor_data_size * MB
+    neighbor_size = size / 4 if is_concurrent else parameters.neighbor_data_size * MB
     return [Cluster(name, hosts, size, parameters.workload, row_rate, False) for name in names] + [
         Cluster(f"at-{side}", hosts, neighbor_size, "payments", parameters.neighbor_row_rate, True)
         for side, hosts in NEIGHBOR_HOSTS.items()

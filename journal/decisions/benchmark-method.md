@@ -70,6 +70,23 @@ A kernel thread and unrelated processes were running on the reserved cores. The 
 baseline, so it is the strictest denominator. It removes CPU contention with the rest of the fleet from the
 measurement; `--share-cores` keeps it. In the first of those three runs, one `status` took 0.53 s.
 
+## The reference workload
+
+Earlier benchmarks each varied one hard condition, with simulated or unencrypted data, or with one disk for the whole fleet. `benchmarks.reference` combines them.
+The numbers below are single runs on 3 to 5 cores of a machine with a load average of 50 to 280. They chose the design, and say nothing about the product.
+
+| Question | Tried | Chosen |
+|---|---|---|
+| Initial rows | Inserting 400 MB in every run took 66 and 85 s, and creating the clusters 30 s. | A cache of the hosts' disks and the store. A run with one neighbor is set up in 26 to 31 s, and without one in 10 s. |
+| What to cache | Transportable tablespaces and unlogged inserts were considered. Both bypass the log, so they depend on what each release detects. | Whole disks, which the product sees as a power loss. Each product has its own. |
+| `innodb_io_capacity = 200` | Declared in the fleet file, it needed a rolling restart of the restored servers, which took 20 s. | Declared for new servers, and set directly on the running ones |
+| Clean-up | | A PID namespace ends all processes and mounts. A locked directory names the loop devices and cgroups that outlive a SIGKILL. |
+| Generator | | The lab's, with further statements in each transfer, so the checker is unchanged |
+
+With MySQL 8.4's default flushing, 150 payment transactions/s wrote 40 MB/s on each member. The default rates and disk capacities follow from that, so that a baseline
+uses about a third of a recipient's disk and two thirds of a donor's. A fixed timeout for the flush after loading cost 30 s in three runs whose count of dirty pages
+stayed above its threshold, for a cause that was not found. The flush now ends when that count stops falling.
+
 ## Mistakes
 
 - Writes in flight at a kill were counted in the phase before it. A phase now owns the last 100 ms before it.
