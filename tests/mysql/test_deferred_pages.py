@@ -15,9 +15,8 @@ from ackctl.engines.mysql.cloning.page_files import CloneLayout, KeySource
 from ackctl.engines.mysql.cloning.tablespace_keys import fetch_tablespace_keys
 from ackctl.engines.mysql.formats.pages import MAX_PAGE_SIZE, Tablespace
 from ackctl.lab.tools import install_package
-from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
-from tests.support.agent_harness import PRIMARY, REPLICA
+from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA
 from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result, wait_until
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
 from tests.support.pages import overwrite_bytes, run_clone_check
@@ -172,13 +171,12 @@ async def test_damage_is_found_with_the_keys_of_the_donor_or_after_recovery(clus
 async def test_copy_with_a_zeroed_page_that_recovery_leaves_never_runs(tmp_path, mysqld_path, monkeypatch):
     monkeypatch.setattr("tests.support.agent_harness.WAIT_TIMEOUT", 240.0)
     async with run_mysql_agent(tmp_path, mysqld_path) as agent:
-        await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        await agent.create_cluster(SECOND_REPLICA)
         path = agent.get_directory(PRIMARY) / "data/ibdata1"
         async with open_root_session(agent) as session:
             # An empty table looks like an index build, so the check before recovery cannot decide.
             await session.execute(
                 "SET GLOBAL innodb_max_dirty_pages_pct = 0; "
-                "SET GLOBAL super_read_only = OFF; SET SESSION sql_log_bin = OFF; "
                 "CREATE TABLE app.unused (id INT PRIMARY KEY) TABLESPACE innodb_system; "
                 + DOCUMENTS.format("TABLESPACE innodb_system")
             )
