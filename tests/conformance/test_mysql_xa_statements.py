@@ -220,7 +220,8 @@ async def test_applier_applies_an_xa_transaction_with_only_a_savepoint(mysql_clu
 async def test_empty_transactions_replace_an_xa_transaction_with_only_a_savepoint(series_cluster):
     """The repair of docs/known-issues.md."""
     primary, replica, status = await start_replica_after_empty_branch(series_cluster)
-    assert "3898" in status.replication_error
+    # The first status with an error can have only the coordinator's message.
+    await replica.wait_for_status(lambda status: "3898" in status.replication_error)
     await replica.execute_as_root("STOP REPLICA SQL_THREAD")
     for origin, number in (status.held_set - status.applied_set).iterate_gtids():
         await replica.execute_as_root("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
