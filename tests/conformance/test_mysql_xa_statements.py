@@ -9,6 +9,7 @@ from asyncmy.constants import CR, ER
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
+from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.syscall_guard.xa_counter import XaCounter
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import get_result, wait_until
@@ -220,8 +221,9 @@ async def test_applier_applies_an_xa_transaction_with_only_a_savepoint(mysql_clu
 async def test_empty_transactions_replace_an_xa_transaction_with_only_a_savepoint(series_cluster):
     """The repair of docs/known-issues.md."""
     primary, replica, status = await start_replica_after_empty_branch(series_cluster)
-    # The first status with an error can have only the coordinator's message.
-    await replica.wait_for_status(lambda status: "3898" in status.replication_error)
+    # The status can have only the coordinator's message.
+    query = f"SELECT COUNT(*) FROM {WORKER_TABLE} WHERE last_error_number = 3898"
+    await wait_until(lambda: replica.execute_as_root(query))
     await replica.execute_as_root("STOP REPLICA SQL_THREAD")
     for origin, number in (status.held_set - status.applied_set).iterate_gtids():
         await replica.execute_as_root("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
