@@ -1,6 +1,7 @@
 """The token file, whose inode and change time no copy of a data directory reproduces."""
 
 import contextlib
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -22,7 +23,9 @@ def list_log_token_paths(context: InstanceContext) -> list[Path]:
     return list_instance_files(context, load_layout(context.runtime_directory), TOKEN_FILE_NAME)
 
 
-def renew_token(data_directory: Path, log_token_paths: Sequence[Path]) -> tuple[str, str]:
+def renew_token(
+    data_directory: Path, log_token_paths: Sequence[Path], *, may_create: bool = False
+) -> tuple[str, str]:
     """Return its identity before and after, or "" after an error. Each log directory has a part."""
     token_paths = (data_directory / TOKEN_FILE_NAME, *log_token_paths)
     found_identity = new_identity = ""
@@ -30,7 +33,8 @@ def renew_token(data_directory: Path, log_token_paths: Sequence[Path]) -> tuple[
         found_identity = " ".join(map(_read_token_identity, token_paths))
     with contextlib.suppress(OSError):
         for path in token_paths:
-            path.touch()
+            # A new file in an empty mount point would make an absent volume look wiped.
+            (Path.touch if may_create else os.utime)(path)
         new_identity = " ".join(map(_read_token_identity, token_paths))
     return found_identity, new_identity
 
@@ -44,6 +48,6 @@ def continue_log(
     log_token_paths: Sequence[Path] = (),
 ) -> LogContinuity:
     """Renew the token for `incarnation`, whose first status has these sets."""
-    found_identity, new_identity = renew_token(data_directory, log_token_paths)
+    found_identity, new_identity = renew_token(data_directory, log_token_paths, may_create=True)
     predecessors = find_predecessors(previous, found_identity, held_set, relay_log_set)
     return LogContinuity(incarnation, predecessors, new_identity)
