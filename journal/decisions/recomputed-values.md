@@ -47,7 +47,27 @@ The record keeps the primary's last list, so a table that was converted just bef
 
 **Wrong guess.** The first version left the new number out of the modeled agents of `plan`, which then waited for a scan after every promotion.
 
-**What remains.** Replicas serve their own values until a comparison, and so does a successor. Nothing notices a column that is created, written and converted between two scans,
-or a table that is renamed and converted between two scans.
+**What remains.** Replicas serve their own values until a comparison, and so does a successor.
+[The manual](../../docs/schema-changes.md#conversions-that-can-be-missed) lists the conversions that neither a scan nor the log shows.
+
+## A conversion between two scans
+
+A table that was created or renamed, and then converted, appeared in no scan. A logged `MODIFY` does not say whether the column was generated.
+
+| Option | Result |
+|---|---|
+| Suspect each `MODIFY` and `CHANGE` | Every ordinary migration would cause a comparison, and hold a failover until its end. |
+| Scan the dictionary after each statement | Still a race, and a replica does not scan. |
+| Follow the names through the log (chosen) | Each agent tracks the tables that a scan has listed or a statement may have made dependent. A tracked table with a redefined column is suspect once its own definition is independent. |
+
+The counters of `CREATE TABLE` and `RENAME TABLE` now start a pass over the new log too. A promotion does not wait for them, because a reader's temporary tables raise the first one.
+
+## The waits for a scan
+
+Reading the code showed three ways in which they could hurt a cluster without such a column:
+
+- An exception of the parser ended the task, and a persistent error had no exit. After 60 s of failures the agent now reports the error. A departure is then blocked with a remedy, and a former primary is compared in all tables.
+- A request that found the new primary still read-only waited for the next interval, of up to 60 s. The first writable status now starts the scan.
+- The agent decoded every column of every table in its event loop, just after a promotion. The server now selects the tables that have an expression.
 
 **Tests.** `test_recomputed_values.py`, `test_mysql_diverging_statements.py` and `test_mysql_diverging_ddl.py`.

@@ -19,6 +19,8 @@ SHARED_TABLE = (
     "CREATE TABLE app.{0} (amount INT) TABLESPACE innodb_system; INSERT INTO app.{0} VALUES (1), (2)"
 )
 NUMBERING = f"ALTER TABLE app.shared {ADD}"
+DEPENDENT_TABLE = "CREATE TABLE t (id INT, id2 INT, share FLOAT AS (id / 3) STORED) TABLESPACE innodb_system"
+CONVERSION = "ALTER TABLE t MODIFY share FLOAT"
 NUMBERED_COLUMNS = "amount INT, number INT AUTO_INCREMENT PRIMARY KEY"
 PARTITIONING = "PARTITION BY KEY () PARTITIONS 1"
 EXCHANGE = "ALTER TABLE app.shared EXCHANGE PARTITION p0 WITH TABLE app.other"
@@ -114,6 +116,74 @@ async def test_only_tables_in_a_shared_tablespace_are_suspected_under_the_guard(
         "ALTER TABLE shared ADD note INT": [],
     }
     assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
+
+
+async def test_logged_statements_show_a_conversion_between_two_scans(series_cluster):
+    (primary,) = await start_cluster(series_cluster)
+    check = primary.engine._connection.maintenance._numbering_check
+    cases = {
+        CONVERSION: ["app.t"],
+        "ALTER TABLE t CHANGE share part FLOAT, RENAME TO `U.v`": ["app.U.v"],
+        f"{CONVERSION}; RENAME TABLE t TO u, `app`.u TO app.v": ["app.v"],
+        f"RENAME TABLE t TO u; CREATE TABLE t (share INT); {CONVERSION}": [],
+        "ALTER TABLE t RENAME COLUMN id2 TO b, RENAME u; ALTER TABLE u MODIFY share FLOAT": ["app.u"],
+        "CREATE TABLE u LIKE t; DROP TABLE t; ALTER TABLE u MODIFY share FLOAT": ["app.u"],
+        f"CREATE TABLE IF NOT EXISTS t (id INT); {CONVERSION}": ["app.t"],
+        f"{CONVERSION}; DROP TABLE t": [],
+        "ALTER TABLE t MODIFY id2 BIGINT": [],
+        "ALTER TABLE t DROP share": [],
+        "CREATE TABLE u (a INT, b INT AS (a * 2) STORED); ALTER TABLE u MODIFY b INT": [],
+    }
+    set_up = f"DROP DATABASE app; CREATE DATABASE app; USE app; {DEPENDENT_TABLE}"
+    assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
+    for case, expected_tables in cases.items():
+        await primary.execute_as_root(set_up)
+        await check.examine_log()
+        assert await list_new_suspects(primary, f"USE app; {case}") == expected_tables, case
+
+
+async def test_listed_table_is_suspected_after_a_rename_and_a_conversion(mysql_cluster):
+    """The log of an adopted or cloned server lacks the table's creation."""
+    (primary,) = await start_cluster(mysql_cluster)
+    await primary.execute_as_root(f"SET sql_log_bin = OFF; USE app; {DEPENDENT_TABLE}")
+    primary.engine.request_table_scan(1)
+    await primary.wait_for_status(lambda status: status.nondeterministic_tables)
+    await primary.execute_as_root("RENAME TABLE app.t TO app.u; ALTER TABLE app.u MODIFY share FLOAT")
+    assert await read_final_suspects(primary) == ["app.u"]
+
+
+async def test_fenced_replica_suspects_a_conversion_that_its_lost_primary_has_not_reported(series_cluster):
+    primary, replica = await start_cluster(series_cluster, 1)
+    await primary.execute_as_root(f"USE app; {DEPENDENT_TABLE}")
+    await replica.wait_until_applied(primary)
+    await replica.engine._connection.maintenance._numbering_check.examine_log()
+    await replica.engine.connect()
+    await primary.execute_as_root(f"USE app; {CONVERSION}")
+    await replica.wait_until_applied(primary)
+    await primary.engine.stop()
+    await replica.detach()
+    assert await read_final_suspects(replica) == ["app.t"]
+
+
+async def test_requested_scan_starts_once_the_server_is_writable_and_reports_its_failure(
+    mysql_cluster, monkeypatch
+):
+    (primary,) = await start_cluster(mysql_cluster)
+    scan = primary.engine._connection.maintenance.dependent_tables
+    await primary.engine.set_read_only(is_read_only=True)
+    primary.engine.request_table_scan(1)
+    await primary.wait_for_status(lambda _: scan.is_deferred)
+    await primary.engine.set_read_only(is_read_only=False)
+    await primary.wait_for_status(lambda status: status.table_scan_number == 1)
+    with monkeypatch.context() as patch:
+        patch.setattr("ackctl.engines.mysql.checks.dependent_tables.FAILURE_TIMEOUT", 0)
+        patch.setattr("ackctl.engines.mysql.checks.dependent_tables.list_dependent_tables", None)
+        primary.engine.request_table_scan(2)
+        status = await primary.wait_for_status(lambda status: status.table_scan_error)
+        assert "TypeError" in status.table_scan_error and status.table_scan_number == 1
+    primary.engine.request_table_scan(3)
+    status = await primary.wait_for_status(lambda status: status.table_scan_number == 3)
+    assert status.table_scan_error is None
 
 
 async def test_move_of_a_table_that_awaits_its_comparison_suspects_all_tables(mysql_cluster):

@@ -21,6 +21,7 @@ class ScannedCluster(ComparedCluster):
 
     def __init__(self, **settings):
         self.tables, self.is_scan_suspended, self.scans = frozenset(), False, {}
+        self.scan_error = None
         super().__init__(**settings)
 
     def get_observations(self):
@@ -31,7 +32,10 @@ class ScannedCluster(ComparedCluster):
             if number != requested_number and not self.is_scan_suspended:
                 self.scans[name] = requested_number, self.tables
             observations[name] = replace(
-                observation, table_scan_number=number, nondeterministic_tables=tables
+                observation,
+                table_scan_number=number,
+                nondeterministic_tables=tables,
+                table_scan_error=self.scan_error,
             )
         return observations
 
@@ -64,6 +68,27 @@ def test_departure_waits_for_a_new_scan_and_compares_its_tables(operation, table
     index = next(index for index, step in enumerate(taken) if step.kind in ("gate_writes", "begin_removal"))
     compared_tables = {step.check.tables for step in taken[:index] if isinstance(step, CompareRows)}
     assert compared_tables == ({tables} if tables else set())
+    assert cluster.outcome.reason.code == "converged"
+
+
+def test_failing_scan_blocks_a_switchover_with_its_error_until_it_is_waived():
+    cluster = ScannedCluster()
+    cluster.is_scan_suspended, cluster.scan_error = True, "the scan fails"
+    assert "promote" not in get_kinds(cluster.run_command(commands.request_switchover, "db-2", cluster.now))
+    assert isinstance(cluster.outcome, Blocked) and cluster.outcome.reason.error == "the scan fails"
+    assert "promote" in get_kinds(cluster.run_command(commands.waive_verification))
+    cluster.run_command(commands.request_replacement, "db-1")
+    assert cluster.outcome.reason.code != "awaiting_table_scan"
+
+
+def test_failing_scan_of_a_successor_leads_to_a_comparison_of_all_tables():
+    cluster = ScannedCluster()
+    cluster.is_scan_suspended, cluster.scan_error = True, "the scan fails"
+    cluster.fail_primary()
+    assert cluster.outcome.reason.code == "values_unconfirmed"
+    assert cluster.record.instances["db-1"].rows.recomputed_tables == frozenset()
+    cluster.unreachable.clear()
+    assert "rows_verified" in get_kinds(cluster.run_for(12))
     assert cluster.outcome.reason.code == "converged"
 
 

@@ -198,6 +198,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """On a primary, each `SCHEMA.TABLE` in which any write can leave other rows on a replica."""
     table_scan_number: int | None = None
     """That of the configuration at the start of the scan that listed them. None if the engine has no scan."""
+    table_scan_error: str | None = None
+    """Why that scan fails persistently."""
     exposure: Exposure | None = None
     """The most recent one. It outlives the incarnation, and is reported no later than the exit."""
     lost_set: GtidSet = EMPTY_GTID_SET

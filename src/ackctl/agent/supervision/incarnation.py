@@ -492,6 +492,7 @@ class IncarnationMonitor:
             or instance.engine.get_clone_precondition_error(),
             nondeterministic_tables=status.nondeterministic_tables,
             table_scan_number=status.table_scan_number,
+            table_scan_error=status.table_scan_error,
             may_omit_data=status.omitted_data_error is not None,
             warnings=(
                 *(item.message for item in status.warnings),

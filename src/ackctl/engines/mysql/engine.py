@@ -416,6 +416,7 @@ class MysqlEngine(Engine):
             warnings=connection.maintenance.get_warnings() + connection.password_updater.warnings,
             nondeterministic_tables=connection.maintenance.dependent_tables.tables,
             table_scan_number=connection.maintenance.dependent_tables.completed_number,
+            table_scan_error=connection.maintenance.dependent_tables.error,
             omitted_data_error=connection.maintenance.omitted_data.error,
         )
 

@@ -53,6 +53,7 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     """On a read-only server without a source: `applied_set` can still add a suspect table."""
     nondeterministic_tables: frozenset[str] = frozenset()
     table_scan_number: int | None = None
+    table_scan_error: str | None = None
     own_branch_count: int = 0
     """On a replica: the prepared XA branches from its time as a primary, which any client can commit."""
     replica_commit_set: GtidSet = EMPTY_GTID_SET

@@ -138,8 +138,10 @@ def _explain_wait(view: ClusterView, operation: str, name: str, replicas: list[s
     return Wait(AwaitingVerification(operation, name, tuple(sorted(set(replicas)))))
 
 
-def _explain_pending_scan(view: ClusterView) -> Wait | None:
+def _explain_pending_scan(view: ClusterView) -> Wait | Blocked | None:
     is_awaited = view.is_table_scan_pending() and not view.record.is_verification_waived
+    if is_awaited and view.primary_observation and (error := view.primary_observation.table_scan_error):
+        return Blocked(VerificationFailed(view.record.name, error))
     return Wait(AwaitingTableScan(view.primary.name)) if is_awaited and view.primary else None
 
 

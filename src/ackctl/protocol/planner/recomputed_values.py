@@ -5,7 +5,7 @@ No comparison before a promotion suffices: a failover has none, and writes conti
 
 from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.reasons import Blocked, Wait
-from ackctl.protocol.rows import Tables, describe_tables, merge_tables
+from ackctl.protocol.rows import ALL_TABLES, Tables, describe_tables, merge_tables
 from ackctl.protocol.steps.recomputed_values import (
     RecordListedTables,
     RecordRecomputedTables,
@@ -22,6 +22,7 @@ def _merge_lists(names: frozenset[str], tables: Tables | None = None) -> Tables 
 
 def plan_former_primaries(view: ClusterView) -> Decisions:
     observation = None if view.is_table_scan_pending() else view.primary_observation
+    has_scan_failed = view.primary_observation and view.primary_observation.table_scan_error
     for name, instance in view.record.instances.items():
         if observation and instance is view.primary:
             if (tables := _merge_lists(observation.nondeterministic_tables)) != instance.rows.listed_tables:
@@ -29,6 +30,8 @@ def plan_former_primaries(view: ClusterView) -> Decisions:
         elif observation and instance.rows.awaits_table_scan:
             tables = _merge_lists(observation.nondeterministic_tables, instance.rows.listed_tables)
             yield ReleaseFormerPrimary(name) if tables is None else RecordRecomputedTables(name, tables)
+        elif instance.rows.awaits_table_scan and has_scan_failed:
+            yield RecordRecomputedTables(name, ALL_TABLES)
         elif instance.rows.recomputed_tables is not None and (
             instance.is_difference_accepted or instance.rows.has_equal_recomputed_tables
         ):

@@ -2,29 +2,49 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.checks.foreign_keys import MAX_NAMED_TABLE_COUNT
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.formats.session_dependence import find_dependent_parts
-from ackctl.engines.mysql.formats.table_definitions import build_definitions, list_definition_queries
+from ackctl.engines.mysql.formats.table_definitions import (
+    USER_SCHEMA_CONDITION,
+    build_definitions,
+    list_scan_queries,
+)
 from ackctl.engines.suspect_file import SuspectFile
 from ackctl.transport.files import write_private_file
 
 FILE_NAME = "dependent-tables.json"
+FAILURE_TIMEOUT = 60.0
+"""Seconds for which every scan must fail before the planner stops waiting for one."""
 
 _EXISTING_TABLES_QUERY = """
     SELECT CONCAT(table_schema, '.', table_name) AS name FROM information_schema.tables HAVING name IN %s
 """
-_CONVERSION_REASON = "it no longer depends on the session, but each server keeps the values that it computed"
+_EXPRESSION_CONDITIONS = {
+    "columns": "generation_expression != ''",
+    "statistics": "expression IS NOT NULL",
+    "table_constraints": "constraint_type = 'CHECK'",
+}
+"""The server omits all other tables. Decoding their columns would occupy the agent's event loop."""
+CONVERSION_REASON = "it no longer depends on the session, but each server keeps the values that it computed"
 
 
 async def list_dependent_tables(session: Session) -> list[str]:
     """Return each as `SCHEMA.TABLE`."""
-    results = [await session.execute(query) for query, _ in list_definition_queries()]
+    names: set[str] = set()
+    for view, condition in _EXPRESSION_CONDITIONS.items():
+        query = f"SELECT DISTINCT table_name AS name FROM information_schema.{view} WHERE {condition}"
+        names |= {row["name"] for row in await session.execute(f"{query} AND {USER_SCHEMA_CONDITION}")}
+    if not names:
+        return []
+    results = [await session.execute(query, *values) for query, values in list_scan_queries(tuple(names))]
 
     def select_names() -> list[str]:
         tables = build_definitions([[row.values() for row in rows] for rows in results])
@@ -49,6 +69,11 @@ class DependentTableScan:
         self._path = runtime_directory / FILE_NAME
         self._suspect_file = suspect_file
         self.requested_number = 0
+        self.is_deferred = False
+        """A requested scan has found the server read-only."""
+        self.error: str | None = None
+        """Why the scans of the last `FAILURE_TIMEOUT` seconds have failed."""
+        self._failed_since: float | None = None
         self.completed_number = 0
         """`requested_number` at the start of the scan that has found `tables`."""
         self.tables: frozenset[str] = frozenset()
@@ -57,16 +82,29 @@ class DependentTableScan:
             self.tables = msgspec.json.decode(self._path.read_bytes(), type=frozenset[str])
 
     async def list_warnings(self, serial_session: SerialSession) -> list[str]:
+        try:
+            warnings = await self._scan_tables(serial_session)
+        except Exception as error:  # An unexpected definition must not end the task that the planner awaits.
+            self._failed_since = self._failed_since or time.monotonic()
+            message = f"the scan for generated values that depend on the session fails: {error!r}"
+            if time.monotonic() - self._failed_since >= FAILURE_TIMEOUT:
+                self.error = message
+            raise EngineError(message) from error
+        self.error = self._failed_since = None
+        return warnings
+
+    async def _scan_tables(self, serial_session: SerialSession) -> list[str]:
         number = self.requested_number
         async with serial_session.acquire() as session:
             if await session.read_value("SELECT @@global.read_only"):
+                self.is_deferred = number != self.completed_number
                 return []
             names = await list_dependent_tables(session)
             omitted_names = tuple(self.tables.difference(names))
             rows = await session.execute(_EXISTING_TABLES_QUERY, omitted_names) if omitted_names else []
         for row in rows:
             await asyncio.to_thread(
-                self._suspect_file.add_suspect, row["name"], _CONVERSION_REASON, blocks_promotion=True
+                self._suspect_file.add_suspect, row["name"], CONVERSION_REASON, blocks_promotion=True
             )
         if self.tables != frozenset(names):
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(names))

@@ -1,4 +1,4 @@
-"""Reads from a binary log the statements that alter or rename a table."""
+"""Reads from a binary log the statements that create, alter or rename a table."""
 
 import os
 import re
@@ -12,7 +12,7 @@ from ackctl.engines.mysql.formats.sql_tokens import split_tokens
 from ackctl.engines.mysql.log.log_tail import iterate_events
 
 _CHUNK_SIZE, _CHUNK_OVERLAP = 1024**2, 64 * 1024
-_ALTER_PATTERN = re.compile(rb"(?:alter|rename)\s*(?:[-#/*]|table)")
+_ALTER_PATTERN = re.compile(rb"(?:alter|rename|create)\s*(?:[-#/*]|table)")
 _GTID_HEADER_PATTERN = re.compile(rb"(?s)[\x21\x2a](?=.{4}.\0\0\0.{4})")
 """The type of a plain or tagged GTID event. The server ID, a size below 256 and the end position follow."""
 _SIZE_AND_END = struct.Struct("<II")

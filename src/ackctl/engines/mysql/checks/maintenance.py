@@ -126,6 +126,7 @@ class Maintenance:
             numbering,
             self._suspect_file,
             lambda: self._process.guard.is_current(server.pid if server else None),
+            lambda: self.dependent_tables.tables,
         )
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
@@ -186,6 +187,9 @@ class Maintenance:
             return await read_status()
         status = await read_status()
         self._process.guard_monitor.extend_deadline(is_primary=not status.is_read_only)
+        if self.dependent_tables.is_deferred and not status.is_read_only:
+            self.dependent_tables.is_deferred = False
+            self._tasks["time_zone"].wake_up()
         is_final = status.is_read_only and not status.is_source_connected
         if is_final and await check.has_unexamined_log(
             session, status.incarnation, is_primary=status.ack_count is not None

@@ -2,7 +2,7 @@
 
 The guard examines a statement when it creates the table's file. A table in a shared tablespace has none,
 and an adopted server has no guard before its first restart. A replica runs this check too, because the
-primary can be lost before its report.
+primary can be lost before its report. The same pass over the log feeds `ConversionTracker`.
 """
 
 import asyncio
@@ -15,6 +15,8 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, InstanceContext
+from ackctl.engines.mysql.checks.converted_tables import ConversionTracker, TrackedTable
+from ackctl.engines.mysql.checks.dependent_tables import CONVERSION_REASON
 from ackctl.engines.mysql.checks.logged_statements import (
     LoggedStatement,
     iterate_statements,
@@ -51,6 +53,12 @@ _TABLES_QUERY = """
 _IS_ALTER_THREAD = """id != CONNECTION_ID() AND (UPPER(info) LIKE '%ALTER%TABLE%'
     OR (user = 'system user' AND (LENGTH(info) > 60000 OR (info LIKE '%/*%' AND info NOT LIKE '%*/%'))))"""
 """The process list can end an applier's statement within a comment that precedes its keywords."""
+_IS_NAMING_THREAD = """id != CONNECTION_ID()
+    AND (UPPER(info) LIKE 'CREATE%TABLE%' OR UPPER(info) LIKE '%RENAME%TABLE%' OR user = 'system user'
+        AND UPPER(info) LIKE '%CREATE%TABLE%')"""
+_COUNTERS_QUERY = """
+    SHOW GLOBAL STATUS WHERE variable_name IN ('Com_alter_table', 'Com_create_table', 'Com_rename_table')
+"""
 
 
 class _Position(msgspec.Struct, frozen=True):
@@ -64,6 +72,17 @@ class _Position(msgspec.Struct, frozen=True):
     is_guarded: bool = False
     pending_tables: frozenset[str] = frozenset()
     """The suspects whose comparison may read them after `offset`."""
+    create_count: int = 0
+    rename_count: int = 0
+    has_naming_thread: bool = False
+    """A counted CREATE TABLE or RENAME TABLE may be logged after `offset`."""
+    tracked_tables: dict[str, TrackedTable] = {}
+    listed_tables: frozenset[str] = frozenset()
+    """The last result of the dictionary's scan, whose tables were added to `tracked_tables` once."""
+
+    @property
+    def counts(self) -> tuple[int, int, int]:
+        return self.alter_count, self.create_count, self.rename_count
 
 
 @dataclass
@@ -100,9 +119,10 @@ class _Scan:
         self.has_moved_rows |= bool(self.tables) and statement.moves_rows
 
 
-async def _read_alter_count(session: Session) -> int:
-    (counter,) = await session.execute("SHOW GLOBAL STATUS LIKE 'Com_alter_table'")
-    return int(counter["Value"])
+async def _read_counts(session: Session) -> tuple[int, int, int]:
+    """Return `_Position.counts`."""
+    counts = {row["Variable_name"]: int(row["Value"]) for row in await session.execute(_COUNTERS_QUERY)}
+    return counts["Com_alter_table"], counts["Com_create_table"], counts["Com_rename_table"]
 
 
 async def _list_alter_threads(session: Session) -> frozenset[int]:
@@ -136,7 +156,7 @@ def _list_logs(index_path: Path) -> list[Path]:
 
 
 class UnguardedNumberingCheck:
-    """Reads the binary log only around an ALTER TABLE, and while a suspect table awaits its comparison.
+    """Reads the binary log only around DDL for a table, and while a suspect table awaits its comparison.
 
     Its position outlives the agent and the server.
     """
@@ -147,7 +167,9 @@ class UnguardedNumberingCheck:
         session: SerialSession,
         suspect_file: SuspectFile,
         is_guarded: Callable[[], bool],
+        get_listed_tables: Callable[[], frozenset[str]],
     ) -> None:
+        self._get_listed_tables = get_listed_tables
         self._keyring_path = context.keyring_path
         self._path = context.runtime_directory / FILE_NAME
         self._session = session
@@ -170,7 +192,7 @@ class UnguardedNumberingCheck:
             return True
         if position.server_uuid != server_uuid:
             position = replace(position, alter_count=0, alter_threads=frozenset())
-        if await _read_alter_count(session) != position.alter_count:
+        if (await _read_counts(session))[0] != position.alter_count:
             return True
         threads = position.alter_threads
         return bool(threads) and (is_primary or await _list_alter_threads(session) != threads)
@@ -192,25 +214,50 @@ class UnguardedNumberingCheck:
             (server,) = await session.execute(_SERVER_QUERY)
             last_path = _list_logs(Path(server["index_path"]))[-1]
             offset = last_path.stat().st_size - get_header_size(last_path)
-            alter_count = await _read_alter_count(session)
+            alter_count, create_count, rename_count = await _read_counts(session)
             position = _Position(
                 server["server_uuid"], alter_count, last_path.name, offset, is_guarded=self._is_guarded()
             )
+            position = replace(position, create_count=create_count, rename_count=rename_count)
             previous = self._position or position
-            is_counted = previous.server_uuid == position.server_uuid and previous.alter_count == alter_count
-            needs_scan = bool(previous.alter_threads or previous.pending_tables) or not is_counted
+            is_counted = (previous.server_uuid, previous.counts) == (position.server_uuid, position.counts)
+            is_running = previous.alter_threads or previous.has_naming_thread
+            needs_scan = bool(is_running or previous.pending_tables) or not is_counted
             if alter_count and (needs_scan or self._position is None):
                 position = replace(position, alter_threads=await _list_alter_threads(session))
+            if (create_count or rename_count) and (needs_scan or self._position is None):
+                types = ["create_table", "rename_table"]
+                threads = await session.list_statement_threads(_IS_NAMING_THREAD, types)
+                position = replace(position, has_naming_thread=bool(threads))
+        listed_tables = self._get_listed_tables()
+        tracker = ConversionTracker(
+            dict.fromkeys(listed_tables - previous.listed_tables, TrackedTable()) | previous.tracked_tables,
+            has_lowercase_names=server["has_lowercase_names"],
+        )
         if needs_scan:
-            await self._report_suspects(previous, position, server)
+            scan = await asyncio.to_thread(self._scan_logs, previous, server, tracker)
+            await self._report_suspects(previous, position, scan)
+            await self._report_conversions(position, tracker)
+        position = replace(position, tracked_tables=tracker.tables, listed_tables=listed_tables)
         position = replace(position, pending_tables=pending_tables | self._suspect_file.list_pending_tables())
         is_store_due = offset // _STORE_INTERVAL != previous.offset // _STORE_INTERVAL
         if is_store_due or replace(position, offset=previous.offset) != self._position:
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
         self._position = position
 
-    async def _report_suspects(self, previous: _Position, position: _Position, server: Row) -> None:
-        scan = await asyncio.to_thread(self._scan_logs, previous, server)
+    async def _report_conversions(self, position: _Position, tracker: ConversionTracker) -> None:
+        async with self._session.acquire() as session:
+            if not (dependence := await tracker.read_changed_tables(session)):
+                return
+            alter_count, _, rename_count = await _read_counts(session)
+        is_counted = (alter_count, rename_count) == (position.alter_count, position.rename_count)
+        is_current = is_counted and not (position.alter_threads or position.has_naming_thread)
+        for table in tracker.pop_converted_tables(dependence, is_current=is_current):
+            await asyncio.to_thread(
+                self._suspect_file.add_suspect, table, CONVERSION_REASON, blocks_promotion=True
+            )
+
+    async def _report_suspects(self, previous: _Position, position: _Position, scan: _Scan) -> None:
         if scan.has_moved_pending_table:
             await asyncio.to_thread(self._suspect_file.add_suspect, None, _MOVE_REASON, blocks_promotion=True)
             return
@@ -229,7 +276,7 @@ class UnguardedNumberingCheck:
         for table in _select_suspects(scan, tables, shared_tables if is_guarded else None):
             await asyncio.to_thread(self._suspect_file.add_suspect, table, _REASON, blocks_promotion=True)
 
-    def _scan_logs(self, start: _Position, server: Row) -> _Scan:
+    def _scan_logs(self, start: _Position, server: Row, tracker: ConversionTracker) -> _Scan:
         start_number, scan = _get_log_number(start.log_name), _Scan(start.pending_tables)
         paths = _list_logs(Path(server["index_path"]))
         scan.is_complete = _get_log_number(paths[0].name) <= start_number
@@ -242,6 +289,7 @@ class UnguardedNumberingCheck:
                     if scan.tables or may_have_alteration(log, offset):
                         for item in iterate_statements(log, offset, has_checksums=server["has_checksums"]):
                             scan.add_statement(item, has_lowercase_names=server["has_lowercase_names"])
+                            tracker.add_statement(item)
             except (EngineError, FileNotFoundError):
                 scan.is_complete = False
         return scan

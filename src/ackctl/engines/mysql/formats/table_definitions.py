@@ -9,6 +9,7 @@ from ackctl.engines.mysql.formats.sql_tokens import Node, nest_tokens, split_tok
 
 TableName = tuple[str, str]
 PRIMARY_KEY_NAME = "primary"
+USER_SCHEMA_CONDITION = "table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')"
 
 _QUERIES = (
     """SELECT table_schema, table_name, column_name, data_type, is_nullable = 'YES',
@@ -81,11 +82,14 @@ class TableDefinition:
         return not column.is_nullable and (column.is_stored or not column.expression)
 
 
-def list_definition_queries(table_name: TableName | None = None) -> list[tuple[str, tuple[str, ...]]]:
-    """Return each query with its parameters. A `table_name` of None selects the tables of every schema."""
-    if table_name is None:
-        condition = "table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')"
-        return [(query.format(table=condition, schema="TRUE"), ()) for query in _QUERIES]
+def list_scan_queries(names: tuple[str, ...]) -> list[tuple[str, tuple[tuple[str, ...], ...]]]:
+    """Return each query with its parameters, for the tables of every user schema that have one of `names`."""
+    conditions = {"table": f"{USER_SCHEMA_CONDITION} AND table_name IN %s", "schema": "TRUE"}
+    return [(text := query.format(**conditions), (names,) * text.count("%s")) for query in _QUERIES]
+
+
+def list_definition_queries(table_name: TableName) -> list[tuple[str, tuple[str, ...]]]:
+    """Return each query with its parameters."""
     conditions = {"table": "table_schema = %s AND table_name = %s", "schema": "constraint_schema = %s"}
     return [(text := query.format(**conditions), table_name[: text.count("%s")]) for query in _QUERIES]
 

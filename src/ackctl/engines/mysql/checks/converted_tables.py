@@ -1,0 +1,136 @@
+"""Finds in logged statements the tables that keep values which each server has computed itself.
+
+A periodic scan of the dictionary misses a table that is created or renamed, and then converted.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from ackctl.engines.mysql.checks.logged_statements import LoggedStatement
+from ackctl.engines.mysql.connection.sessions import Session
+from ackctl.engines.mysql.formats.session_dependence import find_dependent_parts
+from ackctl.engines.mysql.formats.sql_tokens import split_list, unquote_name
+from ackctl.engines.mysql.formats.table_definitions import (
+    TableDefinition,
+    build_definitions,
+    list_definition_queries,
+)
+from ackctl.engines.mysql.formats.table_statements import (
+    TableStatement,
+    apply_alteration,
+    parse_table_statement,
+)
+
+
+class TrackedTable(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A table that may depend on the session."""
+
+    is_changed: bool = False
+    """The dictionary has yet to confirm that after the table's last logged statement."""
+    may_be_converted: bool = False
+    """A statement since the last confirmation has redefined a column without an expression."""
+
+
+def _find_operand(tokens: Sequence[str], keyword: str) -> Sequence[str]:
+    """Return what follows the first `keyword`."""
+    words = [token.lower() for token in tokens]
+    return tokens[words.index(keyword) + 1 :] if keyword in words else ()
+
+
+def _is_dependent_creation(statement: TableStatement) -> bool:
+    elements = statement.nodes[0] if statement.nodes else ""
+    if not isinstance(elements, list) or not any("stored" in element for element in split_list(elements)):
+        return False
+    addition = TableStatement(statement.table_name, False, ["add", elements])
+    return bool(find_dependent_parts(apply_alteration(TableDefinition(), addition)))
+
+
+async def _read_dependence(session: Session, name: str) -> bool | None:
+    """Return None if the table `name` does not exist. Each of its two parts can contain a dot."""
+    for index in (index for index, character in enumerate(name) if character == "."):
+        queries = list_definition_queries((name[:index], name[index + 1 :]))
+        results = [await session.execute(query, *parameters) for query, parameters in queries]
+        if tables := build_definitions([[row.values() for row in rows] for rows in results]):
+            return any(map(find_dependent_parts, tables.values()))
+    return None
+
+
+class ConversionTracker:
+    """`tables` is by `SCHEMA.TABLE`, as of the last added statement."""
+
+    def __init__(self, tables: dict[str, TrackedTable], *, has_lowercase_names: bool) -> None:
+        self.tables = dict(tables)
+        self._has_lowercase_names = has_lowercase_names
+
+    def _join_name(self, *parts: str) -> str:
+        return ".".join(parts).lower() if self._has_lowercase_names else ".".join(parts)
+
+    def _parse_name(self, tokens: Sequence[str], default_schema: str) -> str:
+        parts = tokens[:3:2] if list(tokens[1:2]) == ["."] else [f"`{default_schema}`", *tokens[:1]]
+        return self._join_name(*map(unquote_name, parts))
+
+    def _mark_changed(self, name: str, *, may_be_converted: bool = False) -> None:
+        may_be_converted |= self.tables.get(name, TrackedTable()).may_be_converted
+        self.tables[name] = TrackedTable(is_changed=True, may_be_converted=may_be_converted)
+
+    def _rename_table(self, name: str, new_name: str) -> None:
+        table = self.tables.pop(name, None)
+        self.tables.pop(new_name, None)
+        if table is not None:
+            self._mark_changed(new_name, may_be_converted=table.may_be_converted)
+
+    def add_statement(self, logged: LoggedStatement) -> None:
+        tokens, schema = logged.tokens, logged.default_schema
+        if statement := parse_table_statement(tokens, schema):
+            name = self._join_name(*statement.table_name)
+            (self._add_creation if statement.is_creation else self._add_alteration)(name, statement, logged)
+        elif [token.lower() for token in tokens[:2]] in (["rename", "table"], ["rename", "tables"]):
+            for item in split_list(tokens[2:]):
+                pair = list(map(str, item))
+                new_name = self._parse_name(pair[4:] if pair[1] == "." else pair[2:], schema)
+                self._rename_table(self._parse_name(pair, schema), new_name)
+
+    def _add_creation(self, name: str, statement: TableStatement, logged: LoggedStatement) -> None:
+        # The server logs a CREATE TABLE IF NOT EXISTS for an existing table too.
+        if logged.tokens[2].lower() != "if":
+            self.tables.pop(name, None)
+        model_name = self._parse_name(_find_operand(logged.tokens, "like"), logged.default_schema)
+        if name in self.tables or model_name in self.tables or _is_dependent_creation(statement):
+            self._mark_changed(name)
+
+    def _add_alteration(self, name: str, statement: TableStatement, logged: LoggedStatement) -> None:
+        clauses = statement.list_clauses()
+        redefines_column = any(item[0] in ("modify", "change") and "as" not in item for item in clauses)
+        if name in self.tables or "stored" in map(str.lower, logged.tokens):
+            self._mark_changed(name, may_be_converted=redefines_column and name in self.tables)
+        if not statement.moves_rows:
+            return
+        if operand := _find_operand(_find_operand(logged.tokens[2:], "with"), "table"):
+            names = (name, self._parse_name(operand, logged.default_schema))
+            if any(self.tables.get(item, TrackedTable()).may_be_converted for item in names):
+                self.tables |= dict.fromkeys(names, TrackedTable(is_changed=True, may_be_converted=True))
+            return
+        operand, new_name = logged.tokens, name
+        while operand := _find_operand(operand, "rename"):
+            if (word := operand[0].lower()) not in ("column", "index", "key"):
+                new_name = self._parse_name(operand[word in ("to", "as", "=") :], logged.default_schema)
+        self._rename_table(name, new_name)
+
+    async def read_changed_tables(self, session: Session) -> dict[str, bool | None]:
+        """Return whether each changed table depends on the session now, or None if it does not exist."""
+        changed_names = [name for name, table in self.tables.items() if table.is_changed]
+        return {name: await _read_dependence(session, name) for name in changed_names}
+
+    def pop_converted_tables(self, dependence: dict[str, bool | None], *, is_current: bool) -> list[str]:
+        """`dependence` is from `read_changed_tables`. If `is_current`, it is as of the last statement."""
+        converted_names = []
+        for name, is_dependent in sorted(dependence.items()):
+            if is_dependent is False and self.tables[name].may_be_converted:
+                converted_names.append(name)
+                del self.tables[name]
+            elif is_current and is_dependent:
+                self.tables[name] = TrackedTable()
+            elif is_current:
+                del self.tables[name]
+        return converted_names
