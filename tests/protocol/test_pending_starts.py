@@ -51,6 +51,31 @@ def test_release_needs_each_server_on_its_own_keyring():
     assert cluster.outcome.reason.code == "cluster_released"
 
 
+class SharedKeyringCluster(UpgradedCluster):
+    sharing_names = unreported_names = ()
+
+    def get_observations(self):
+        return {
+            name: replace(item, settings=SettingsReport(uses_installed_keyring=name in self.sharing_names))
+            for name, item in super().get_observations().items()
+            if name not in self.unreported_names
+        }
+
+
+def test_key_rotation_is_withheld_on_all_members_until_each_reports_its_own_keyring():
+    cluster = SharedKeyringCluster()
+    for sharing_names, unreported_names, is_withheld in (
+        (("db-3",), (), True),
+        ((), ("db-3",), True),
+        ((), (), False),
+        ((), ("db-3",), False),
+    ):
+        cluster.sharing_names, cluster.unreported_names = sharing_names, unreported_names
+        cluster.run_for(2)
+        configurations = [instance.configuration for instance in cluster.record.instances.values()]
+        assert [bool(item.withholds_key_rotation) for item in configurations] == [is_withheld] * 3
+
+
 def test_release_needs_the_restart_that_applies_encryption():
     cluster = AdoptedCluster()
     cluster.settings = SettingsReport(pending_options=("loose_default_table_encryption",))

@@ -84,6 +84,18 @@ def test_root_needs_a_confirmation_unless_it_is_the_login():
     assert list_codes(replace(facts, login=root.account)) == ["admin_account"]
 
 
+def test_key_administrator_needs_a_confirmation_if_the_server_has_a_keyring_file():
+    account = AccountFacts(Account("keys", "%"), frozenset({"ENCRYPTION_KEY_ADMIN"}))
+    for has_keyring_file, admin_accounts, expected_severities in (
+        (False, (), []),
+        (True, (), ["blocker"]),
+        (True, (str(account.account),), ["warning"]),
+    ):
+        facts = replace(SAFE_FACTS, accounts=(account,), has_keyring_file=has_keyring_file)
+        findings = check_server("db-01", facts, admin_accounts)
+        assert [item.severity for item in findings if item.code == "key_rotation"] == expected_severities
+
+
 def test_variable_without_a_startup_option_is_not_carried_over():
     variables = VARIABLES | {"character_set_client": "latin1", "time_zone": "+02:00"}
     names = frozenset({"character_set_client", "time_zone"})

@@ -5,7 +5,7 @@ import contextlib
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 from pathlib import Path
 
@@ -55,6 +55,8 @@ class InstanceContext:
     """Where a new keyring gets its directory, to which `keyring_path` then leads through a link."""
     temporary_root: Path | None = None
     """A directory on a tmpfs, in which an encrypted instance gets one for its temporary tablespaces."""
+    withholds_key_rotation: Callable[[], bool] = field(default=lambda: False, compare=False)
+    """Reads that field of the current configuration, which can change while the server runs."""
 
     @property
     def keyring_path(self) -> Path:

@@ -292,6 +292,8 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Its removal suspends the comparison, and the same `number` resumes it."""
     table_scan_number: int | UnsetType = UNSET
     """A new value makes the primary list its nondeterministic tables anew, once it is writable."""
+    withholds_key_rotation: bool | UnsetType = UNSET
+    """A member may share its keyring file, and a rotation on any primary would replicate to it."""
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     is_hold_strict: bool | UnsetType = UNSET

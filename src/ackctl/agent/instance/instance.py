@@ -492,6 +492,7 @@ def create_instance_context(state_file: StateFile, settings: AgentSettings) -> I
         temporary_root=Path(settings.temporary_directory) if settings.temporary_directory else None,
         keyring_root=Path(settings.keyring_directory) if settings.keyring_directory else None,
         mysql_bootstrap_file=Path(settings.mysql_bootstrap_file) if settings.mysql_bootstrap_file else None,
+        withholds_key_rotation=lambda: bool(state_file.current.configuration.withholds_key_rotation),
     )
 
 

@@ -153,6 +153,15 @@ class Supervisor:
         elif instance.engine.may_reuse_uuid(state.incarnation or instance.configuration.incarnation):
             instance.add_notice("restart", "restarting a process that may have the UUID of an earlier run")
             await instance.stop_process()
+        elif not instance.configuration.instance_id and instance.engine.context.keyring_path.parent.exists():
+            # The former service of an imported server starts it with the keyring of the installation.
+            from ackctl.engines.mysql.encryption.monitor import save_server_keys
+
+            # That start has created a key for the binary log. The process stays fenced after a failure.
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await save_server_keys(instance.engine.context)
+            instance.add_notice("restart", "restarting a process that may share its keyring file")
+            await instance.stop_process()
         else:
             instance.record_process()
 

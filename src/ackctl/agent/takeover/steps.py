@@ -24,6 +24,7 @@ from ackctl.engines.mysql.connection.credentials import (
     get_replica_user,
 )
 from ackctl.engines.mysql.connection.sessions import Session, StatementError, log_in
+from ackctl.engines.mysql.encryption.monitor import save_server_keys
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.engines.mysql.primary import ack_receiver, allow_list
 from ackctl.engines.mysql.primary.remote_gate import FENCE_USER
@@ -243,6 +244,7 @@ class ServerTakeover:
                 await asyncio.sleep(POLL_INTERVAL)
 
     async def _take_over(self) -> None:
+        await save_server_keys(self._context)
         async with self._connect_engine() as engine:
             await engine.set_log_retention(retains_logs=True)
             status = await engine.read_status()

@@ -281,6 +281,7 @@ def iterate_decisions(view: ClusterView, resources: Resources, *, is_restricted:
     yield from tracking.plan_tracking(view)
     yield from unsynced.plan_durability(view)
     yield from settings.plan_engine_settings(view)
+    yield from settings.plan_key_rotation(view)
     yield from rotation.plan_fenced_secrets(view)
     if primary is None:
         yield from _plan_creation(view, resources)

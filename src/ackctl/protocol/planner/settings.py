@@ -6,7 +6,7 @@ from ackctl.protocol.eligibility import find_setting_differences, is_withheld_fr
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, SettingsDiffer, Wait
 from ackctl.protocol.record import InstanceRecord
-from ackctl.protocol.steps import RequestBarrier, UpdateEngineSettings
+from ackctl.protocol.steps import RequestBarrier, SetKeyRotation, UpdateEngineSettings
 from ackctl.protocol.view import ClusterView
 
 
@@ -15,6 +15,20 @@ def plan_engine_settings(view: ClusterView) -> Decisions:
     for instance in view.instances:
         if instance.configuration.engine_settings != view.record.spec.engine_settings:
             yield UpdateEngineSettings(instance.name)
+
+
+def plan_key_rotation(view: ClusterView) -> Decisions:
+    """Withhold it on every member, because any can be promoted. A member without a report may still share."""
+    members = [instance for instance in view.instances if not instance.is_removed]
+    observations = [view.get_live_observation(member) for member in members if member.has_data]
+    was_withheld = any(member.configuration.withholds_key_rotation for member in members)
+    is_withheld = any(
+        item.settings.uses_installed_keyring if item and item.settings else was_withheld
+        for item in observations
+    )
+    for member in members:
+        if bool(member.configuration.withholds_key_rotation) != is_withheld:
+            yield SetKeyRotation(member.name, is_withheld)
 
 
 def find_pending_instances(view: ClusterView, option_names: tuple[str, ...]) -> tuple[str, ...]:

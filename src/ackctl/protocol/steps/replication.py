@@ -2,6 +2,7 @@
 
 from typing import ClassVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.protocol import record_updates
@@ -289,6 +290,21 @@ class UpdateEngineSettings(Step, frozen=True):
 
     def describe(self) -> str:
         return f"update the engine settings of {self.instance}"
+
+
+class SetKeyRotation(Step, frozen=True):
+    is_reported: ClassVar[bool] = False
+
+    instance: str
+    is_withheld: bool
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return record_updates.configure_instance(
+            record, self.instance, withholds_key_rotation=self.is_withheld or UNSET
+        )
+
+    def describe(self) -> str:
+        return f"{'withhold' if self.is_withheld else 'permit'} key rotations on {self.instance}"
 
 
 class CompleteResize(Step, frozen=True):

@@ -64,7 +64,7 @@ PERMITTED_DYNAMIC_PRIVILEGES = frozenset(
 )
 """An allow list, because releases and plugins add privileges."""
 KEY_PRIVILEGES = frozenset({"BINLOG_ENCRYPTION_ADMIN", "ENCRYPTION_KEY_ADMIN"})
-"""Withheld while the server can share its keyring file, in which a rotation erases other servers' keys."""
+"""Withheld while any member can share its keyring file, in which a rotation erases other servers' keys."""
 REVOKED_PRIVILEGES_BY_SCHEMA = {
     **dict.fromkeys(("ackctl", "mysql", "sys"), SCHEMA_WRITE_PRIVILEGES),
     # The server refuses any other write privilege on this schema, in REVOKE too.
@@ -235,7 +235,7 @@ class AdministratorAccounts:
         return self._warnings
 
     async def _check_accounts(self, reader: SerialSession) -> list[str]:
-        has_shared_keyring = await self._has_shared_keyring()
+        has_shared_keyring = await self._has_shared_keyring() or self._context.withholds_key_rotation()
         async with reader.acquire() as session:
             state = await self._read_state(session, has_shared_keyring=has_shared_keyring)
         if _list_missing_accounts(state) or any(_plan_changes(state)) or state.accounts_with_foreign_password:

@@ -7,12 +7,13 @@ import time
 from pathlib import Path
 
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.interface import InstanceContext
+from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.clients.locks import require_no_backup_lock
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.engines.mysql.configuration.installation import FILE_COMPONENT
 from ackctl.engines.mysql.configuration.keyring import LINK_DIRECTORY_NAME, ensure_keyring_directory
-from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.connection.credentials import ADMIN_USER
+from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session
 from ackctl.engines.mysql.formats import keyring_file
 from ackctl.engines.mysql.server.read_only import open_local_writer
 from ackctl.transport.files import sync_directory
@@ -54,7 +55,7 @@ class KeyringMonitor:
         self._context = context
         self._session = session
         self._is_inspected = False
-        self._has_master_key = False
+        self._may_need_master_key = False
         self._server_path: Path | None = None
         self._saved_identity: tuple[int, int] | None = None
         self._next_scan_at = 0.0
@@ -63,7 +64,7 @@ class KeyringMonitor:
     async def save_keys(self, control: SerialSession) -> list[str]:
         if not self._is_inspected:
             await self._inspect_component()
-        if self.uses_installed_keyring and not self._has_master_key:
+        if self._may_need_master_key:
             await self._ensure_master_key(control)
         if (path := self._server_path) is None or (identity := _read_identity(path)) == self._saved_identity:
             return []
@@ -98,7 +99,7 @@ class KeyringMonitor:
         if lacks_master_key:
             async with control.acquire() as session:
                 await _rewrite_keyring(session, self._server_path)
-        self._has_master_key = True
+        self._may_need_master_key = False
 
     async def has_shared_keyring(self) -> bool:
         if not self._is_inspected:
@@ -115,6 +116,7 @@ class KeyringMonitor:
                 self._server_path.resolve() != self._context.keyring_path.resolve()
                 and not _has_released_keyring(self._context)
             )
+            self._may_need_master_key = self.uses_installed_keyring and status.get("Read_only") != "Yes"
         self._is_inspected = True
 
     async def _find_unsaved_keys(self, path: Path) -> set[tuple[str, str]]:
@@ -151,6 +153,18 @@ class KeyringMonitor:
             f"tablespace {name} is not encrypted; alter it with ENCRYPTION = 'Y' on the primary"
             for name in self._clear_names[:1]
         ]
+
+
+async def save_server_keys(context: InstanceContext) -> None:
+    """Raise `EngineError` unless the instance's own keyring has each key that the server's data can need."""
+    with contextlib.closing(Connector(context)) as connector:
+        session = SerialSession(connector, await connector.open_session(ADMIN_USER))
+        try:
+            errors = await KeyringMonitor(context, session).save_keys(session)
+        except EngineError as error:
+            errors = [str(error)]
+    if errors:
+        raise EngineError(f"cannot save the keys of instance={context.instance}: {errors[0]}")
 
 
 def _has_released_keyring(context: InstanceContext) -> bool:

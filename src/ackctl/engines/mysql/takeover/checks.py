@@ -8,6 +8,7 @@ from ackctl.config.mysql_options import (
     REPLICATION_OPTIONS,
     TLS_OPTION_NAMES,
 )
+from ackctl.engines.mysql.accounts.administrator import KEY_PRIVILEGES
 from ackctl.engines.mysql.accounts.privileges import BYPASS_PRIVILEGES, GRANT_TABLE_ACCESS
 from ackctl.engines.mysql.checks.dependent_tables import describe_dependent_tables
 from ackctl.engines.mysql.checks.effective_settings import select_visible_values
@@ -167,6 +168,15 @@ def _check_accounts(
     # The operator has named the login. ackctl replaces the password of a released cluster's superuser.
     confirmed_names = {str(facts.login), f"{SUPERUSER}@localhost", *admin_accounts}
     for entry in facts.accounts:
+        if facts.has_keyring_file and (key_privileges := sorted(entry.privileges & KEY_PRIVILEGES)):
+            message = (
+                f"{entry.account} has {', '.join(key_privileges)}, and a rotation can lose a key if servers "
+                "share the keyring file; rotate none before `ackctl restart`"
+            )
+            if str(entry.account) in confirmed_names:
+                yield "warning", "key_rotation", message
+            else:
+                yield "blocker", "key_rotation", f"{message}. Revoke that, or pass it as --admin-account"
         if not (privileges := sorted(entry.privileges & _CONFIRMED_PRIVILEGES)):
             continue
         if str(entry.account) in confirmed_names:

@@ -18,6 +18,7 @@ from ackctl.engines.mysql.checks.dependent_tables import list_dependent_tables
 from ackctl.engines.mysql.checks.effective_settings import NATIVE_PASSWORD_QUERY
 from ackctl.engines.mysql.configuration.files import PLUGIN_LIBRARIES
 from ackctl.engines.mysql.configuration.imported import Account, find_server_process
+from ackctl.engines.mysql.configuration.installation import FILE_COMPONENT
 from ackctl.engines.mysql.configuration.option_check import find_option_error, read_extension_variables
 from ackctl.engines.mysql.connection.credentials import IS_OWN_USER
 from ackctl.engines.mysql.connection.sessions import Row, Session
@@ -58,6 +59,9 @@ _FACT_QUERIES = """
     SELECT @@global.gtid_owned AS gtid_set;
     SELECT @@global.gtid_executed AS gtid_set
 """
+_KEYRING_QUERY = (
+    f"SELECT 1 FROM performance_schema.keyring_component_status WHERE status_value = '{FILE_COMPONENT}'"
+)
 _X_SESSION_QUERY = "SHOW GLOBAL STATUS LIKE 'Mysqlx_sessions'"
 _PRIVILEGE_QUERIES = f"""
     SELECT user AS user, host AS host, ssl_type IN ('X509', 'SPECIFIED') AS requires_certificate
@@ -139,6 +143,7 @@ async def inspect_server(session: Session, bind_host: str, advertised_host: str 
         applier_accounts=tuple(row["name"] for row in applier_accounts),
         has_native_password=(await session.execute(NATIVE_PASSWORD_QUERY))[0]["value"] == "ON",
         option_lines=tuple(line for line in option_lines if line[0] not in secret_names),
+        has_keyring_file=bool(await session.execute(_KEYRING_QUERY)),
     )
     problems = [
         f"the option {name} is a secret, which cannot be carried over; remove it"

@@ -61,6 +61,7 @@ class ServerFacts(Struct, frozen=True, kw_only=True):
     """They store or check a value that depends on the session."""
     option_lines: tuple[tuple[str, str], ...] = ()
     """The names and values in the option files and on the command line, in order, except secrets."""
+    has_keyring_file: bool = False
 
 
 class InspectionRequest(Struct, frozen=True):

@@ -148,6 +148,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "errant_set": STEP,  # Rule 9
         "tail_order": STEP,  # Rule 15
         "preparation": STEP,  # Policy
+        "withholds_key_rotation": STEP,  # Policy
         "is_held": STEP,  # Policy
         "is_hold_strict": STEP,  # Policy
         "restarted_incarnation": STEP,  # Rule 16
