@@ -17,12 +17,28 @@ The server compares the names of user variables without case and accents, and so
 It shows a session's user name, but not its account. A member is therefore a name all of whose accounts have `CONNECTION_ADMIN`, which `root.cnf` cannot grant.
 A session that has passed once is not examined again, or a look-alike account would disconnect the ackers that its own `DROP USER` needs.
 
+## Sessions from memory
+
+Queries left two holes. After a failed query the guard could not tell a foreign dump from a member's or from a purge. And no table shows a session's account, so the session of a dropped look-alike account passed for a member.
+
+| Option | Result |
+|---|---|
+| Hold or fail each open until the query answers | Not built. It stops the members at the next rotation, and so all writes. |
+| The peer address | Not built. A reader can run on a member's host. |
+| A certificate or a secret of the receiver | Not built. Replicas of 0.5.0 send none, and reading it needs a query. |
+| `KILL` from an account without `SYSTEM_USER`, which fails only for members | Not built. It needs another account, and a query. |
+| **Read the session from the server's memory** | Chosen. It gives the command, the user, and whether the session had `CONNECTION_ADMIN` at its login. |
+
+The checks by query described above are now the fallback. Members, purges and listings need no query, so failing closed delays only foreign readers.
+The offsets differ between builds (the command is at 0x1934 in 8.4.2 and at 0x199c in 9.6.0), so they come from the code of exported accessors. Each must match exactly once, and the session must have the vtable of `THD`.
+
+MySQL looks up a session's dynamic privileges by its account's name. A session of a dropped `ackctl_replica_9@'%'` could so inherit those of a later member.
+The agent therefore kills the sessions of that name, except running dumps, before it grants the privileges.
+
 ## What stays
 
-The agent's poll still closes the gate and revokes the privilege in the first two cases.
-
-- A server without the guard. Its cluster is `degraded`.
-- The guard's query fails (event `reader_unchecked`). The guard then cannot tell a foreign dump from a member's or from a purge, so a refusal or an unlimited wait would stop all writes at the next rotation.
-- An administrator creates a look-alike account, logs in before the agent locks it, drops it, and then starts a dump in that session. `performance_schema` and the process list have no column for a session's account or privileges.
+- A server without the guard. Its cluster is `degraded`, and the agent's poll closes the gate.
+- On aarch64, or if a compiler emits other instructions, both holes stay. No interface of MySQL gives these fields, and a guessed offset could refuse every member. More patterns can close this for a build, but none was available to test.
+- Under `super_read_only`, the kill precedes the batch that creates the account. A look-alike account that replicates, is used and is dropped between the two is missed.
 
 **Tests.** `tests/conformance/test_mysql_foreign_ackers.py`, on 8.4.2 and 9.6.0.

@@ -6,11 +6,13 @@ import struct
 
 import pytest
 
+from ackctl.engines.clone_stream import CloneStreamError
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.connection import wire
+from ackctl.engines.mysql.primary.allow_list import update_accounts
 from tests.support.administrator import get_error_code
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.syscall_guard import read_final_notices
+from tests.support.syscall_guard import inject_guard_fault, lock_out_guard, read_final_notices
 
 pytestmark = pytest.mark.mysql
 
@@ -36,7 +38,7 @@ async def dump_from_end(primary, connection, assignment):
     await connection.run_command(_COM_QUERY + f"SET {assignment}".encode())
     try:
         await connection.run_command(request + status["File"].encode())
-    except (EngineError, OSError, EOFError):
+    except (CloneStreamError, EngineError, OSError, EOFError):
         return False
     return True
 
@@ -88,3 +90,70 @@ async def test_look_alike_account_releases_no_commit_and_the_member_stays(mysql_
         has_begun = await dump_from_end(primary, connection, ANNOUNCEMENTS[0])
     assert await primary.is_waiting_for_acks(write)
     assert not has_begun
+
+
+async def test_guard_that_cannot_read_sessions_checks_by_queries(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await create_reader(primary, "reader")
+    await replica.detach()
+    with inject_guard_fault(primary, "get_robust_list:error=ENOSYS"):
+        write = await primary.start_waiting_write("key")
+        async with open_reader(primary, "reader") as connection:
+            assert not await dump_from_end(primary, connection, ANNOUNCEMENTS[0])
+        assert await primary.is_waiting_for_acks(write)
+        await replica.attach_to(primary)
+        assert await get_result(write)
+
+
+async def test_guard_without_a_session_refuses_a_reader_and_accepts_a_member(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await create_reader(primary, "reader")
+    await replica.detach()
+    write = await primary.start_waiting_write("first")
+    await lock_out_guard(primary)
+
+    async with open_reader(primary, "reader") as connection:
+        assert not await dump_from_end(primary, connection, ANNOUNCEMENTS[0])
+    assert not write.done()
+    await replica.engine.set_source(primary.address, acking=True)
+    assert await get_result(write)
+    await primary.execute_as_root("FLUSH BINARY LOGS; SHOW BINARY LOGS")
+    assert await get_result(primary.write_row("second"))
+
+
+async def test_session_of_a_dropped_look_alike_account_starts_no_dump(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    user = "ackctl_replica_2"
+    # The agent would lock the account.
+    await primary.engine.disconnect()
+    await create_reader(primary, f"{user}@'127.%'")
+    async with open_reader(primary, user) as acker, open_reader(primary, user) as reader:
+        assert await get_error_code(primary, f"DROP USER {user}@'127.%'") is None
+        await primary.engine.connect()
+        await replica.detach()
+        write = await primary.start_waiting_write("key")
+        assert not await dump_from_end(primary, acker, ANNOUNCEMENTS[0])
+        assert not await dump_from_end(primary, reader, "@other = 1")
+    assert await primary.is_waiting_for_acks(write)
+    await replica.attach_to(primary)
+    assert await get_result(write)
+
+
+async def test_session_of_a_dropped_account_does_not_inherit_a_later_members_account(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    user = "ackctl_replica_9"
+    await primary.engine.disconnect()
+    await create_reader(primary, user)
+    async with open_reader(primary, user) as connection:
+        assert await get_error_code(primary, f"DROP USER {user}") is None
+        async with primary.open_root_session() as session:
+            await update_accounts(session, primary.context, {"ackctl_replica_2", user})
+        # This statement makes the server read the privileges of the session's account again.
+        with contextlib.suppress(EngineError, OSError, EOFError):
+            await connection.run_command(_COM_QUERY + b"SET ROLE NONE")
+            assert not await dump_from_end(primary, connection, ANNOUNCEMENTS[0])
+    assert await get_result(primary.write_row("key"))

@@ -11,7 +11,12 @@ from ackctl.engines.mysql.connection.credentials import IS_OWN_USER, IS_REPLICA_
 from ackctl.engines.mysql.connection.password_hash import format_identification
 from ackctl.engines.mysql.connection.sessions import Row, Session
 from ackctl.engines.mysql.primary.ack_receiver import disconnect_sessions
-from ackctl.engines.mysql.server.dump_threads import DumpThread, ReplicaThreadCache, read_replica_threads
+from ackctl.engines.mysql.server.dump_threads import (
+    IS_DUMP_THREAD,
+    DumpThread,
+    ReplicaThreadCache,
+    read_replica_threads,
+)
 from ackctl.engines.mysql.server.read_only import StatementWriter, open_local_writer
 
 UNLOCKED_USERS_QUERY = f"SELECT user AS user FROM mysql.user WHERE {IS_REPLICA_USER} AND account_locked = 'N'"
@@ -41,7 +46,7 @@ async def _read_foreign_ackers(session: Session, thread_cache: ReplicaThreadCach
 
 
 async def update_accounts(session: Session, context: InstanceContext, users: Set[str]) -> bool:
-    """Make `users` the only replica accounts, and return whether any changed. Open sessions stay."""
+    """Make `users` the only replica accounts, and return whether any changed. Running dumps stay."""
     rows = await session.execute(_ACCOUNT_QUERY)
     obsolete_rows = [row for row in rows if row["user"] not in users or row["is_locked"]]
     new_users = users - {row["user"] for row in rows if row not in obsolete_rows}
@@ -50,7 +55,7 @@ async def update_accounts(session: Session, context: InstanceContext, users: Set
     async with open_local_writer(session) as writer:
         await _drop_accounts(writer, obsolete_rows)
         if new_users:
-            await _create_accounts(writer, context, new_users)
+            await _create_accounts(session, writer, context, new_users)
             await _unlock_accounts(writer, new_users)
     return True
 
@@ -63,13 +68,18 @@ async def _drop_accounts(writer: StatementWriter, rows: list[Row]) -> None:
         )
 
 
-async def _create_accounts(writer: StatementWriter, context: InstanceContext, users: Collection[str]) -> None:
+async def _create_accounts(
+    session: Session, writer: StatementWriter, context: InstanceContext, users: Collection[str]
+) -> None:
     names = ", ".join(["%s"] * len(users))
     accounts = ", ".join(f"%s {format_identification(derive_password(context, user))}" for user in users)
     await writer.execute(
         f"CREATE USER {accounts} REQUIRE SSL {UNLIMITED_CONNECTIONS} PASSWORD EXPIRE NEVER ACCOUNT LOCK",
         *users,
     )
+    # A session of a dropped account with the same name would gain the privileges. A dump ends its session.
+    stale_ids = await session.list_threads(f"user IN %s AND NOT {IS_DUMP_THREAD}", tuple(users))
+    await session.kill_threads(stale_ids)
     for user in users:
         await add_second_password(writer, context, user)
     # CONNECTION_ADMIN lets a replica stay attached, and attach, while the gate is closed.
@@ -79,7 +89,7 @@ async def _create_accounts(writer: StatementWriter, context: InstanceContext, us
 async def create_locked_accounts(session: Session, context: InstanceContext, users: Set[str]) -> None:
     async with open_local_writer(session) as writer:
         await _drop_accounts(writer, await session.execute(_ACCOUNT_QUERY))
-        await _create_accounts(writer, context, users)
+        await _create_accounts(session, writer, context, users)
 
 
 async def unlock_accounts(session: Session, users: Collection[str]) -> None:
