@@ -105,6 +105,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Timeouts at 2 TB](decisions/timeouts.md)
 - [A cluster was ready although its servers lacked the syscall guard](decisions/unguarded-servers-are-not-ready.md)
 - [Format version 2 and the order of an upgrade](decisions/upgrade-order.md)
+- [Where the time of a growth goes](decisions/where-the-time-goes.md)
 - [Two ways for an XA COMMIT to succeed without a copy](decisions/xa-commit-hooks.md)
 
 ## Bugs
@@ -425,6 +426,8 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Prepared XA transactions prevented a switchover](bugs/xa/prepared-transactions-prevent-a-switchover.md)
 - [A cluster was `ready` while its former primary refused clients](bugs/xa/ready-with-a-prepared-branch.md)
 - [A rejoined primary kept a discarded XA COMMIT in its log](bugs/xa/rejoined-log-keeps-an-xa-commit.md)
+- [Where the time of a growth goes](decisions/where-the-time-goes.md)
 - [A skipped XA COMMIT succeeded with fewer than K copies](bugs/xa/skipped-xa-commit.md). **Superseded** by [xa-commit-hooks](decisions/xa-commit-hooks.md).
 - [A switchover overtook an XA statement](bugs/xa/switchover-overtakes-an-xa-statement.md)
+- [Where the time of a growth goes](decisions/where-the-time-goes.md)
 - [XA COMMIT succeeded on a former primary](bugs/xa/xa-commit-on-a-former-primary.md). **Partly superseded** by [xa-commit-hooks](decisions/xa-commit-hooks.md).

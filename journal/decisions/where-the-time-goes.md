@@ -1,0 +1,32 @@
+# Where the time of a growth goes
+
+## One cluster, before the host budgets and the page codec
+
+`python -m benchmarks.reference grow --set io_capacity=200` at 1af7f5d9, once, on 32 cores of which other programs and the kernel used 4.4.
+An encrypted cluster of 5.2 GB grows from 2 to 4 replicas and K from 1 to 2, at 2,100 row changes/s and a cap of 40 MB/s, so T is 131 s.
+This is 1/400 of the user's size at 1/5 of the cap: the copy and the page check grow with the data, and the later phases with the writes during it.
+
+**It took 234 s, or 1.79 T. The limit is about 31 s, or 0.24 T:** the 5,976 MB that were copied, at the reduction of 4.9 that a prototype reached on
+decrypted pages, over the cap. With this version's link bytes, the cap alone needs 128 s.
+
+| Phase | First, last recipient ended, s | Duration, s | Recipient's cores, of 4 | Its disk, MB/s read + written | Donor's link, of 40 MB/s | It waited for |
+|---|---|---|---|---|---|---|
+| Start | 6.2, 6.5 | 6.5 | 0.8 | 4 + 56 | 13 | Initialization of a server that the clone discards |
+| Copy | 140.3, 140.3 | 133.9 | 0.4 | 0 + 49 | 38 | The cap. Ciphertext shrank by only 1.17. |
+| Page check | 153.1, 153.3 | 13.0 | 1.0 | 380 + 12 | 0 | One core |
+| Recovery | 177.5, 178.2 | 24.9 | 2.3 | 78 + 101 | 0 | MySQL's start and its redo |
+| Catch-up | 199.9, 200.3 | 22.1 | 3.1 | 75 + 100 | 0 | Its CPUs, for about 53,000 transactions |
+| Warm-up | 226.5, 233.6 | 33.3 | 2.5 | 67 + 55 | 0 | Not separated: batches still ran |
+| Admission | 226.7, 233.8 | 0.2 | | | | |
+
+With two recipients, the first is the median. The last one's 7 s are all in the warm-up; its host had no more other work than the first's.
+The primary's host used 1.0 of 7 cores throughout, and the donor's 1.7 in the copy.
+
+| Commits of | p50 before, during, ms | p99 before, during, ms | Ratio | Worst 5 s | Longest stall, ms | Failed |
+|---|---|---|---|---|---|---|
+| The cluster | 3.7, 3.8 | 5.7, 6.1 | 1.06 | 2.41 | 34 | 0 |
+| A neighbor of the donor | 4.1, 4.1 | 9.3, 9.3 | 1.00 | 1.89 | 21 | 0 |
+| A neighbor of the recipients | 4.0, 4.1 | 6.3, 9.6 | 1.54 | 6.20 | 49 | 0 |
+
+Two things follow. The copy must send fewer bytes. And **the phases after it took 0.71 T**, more than twice the whole target, so a faster relay alone cannot reach 0.3 T.
+They are also the only ones that fill the recipient's cores. `plan` estimated 139 s.
