@@ -69,5 +69,7 @@ Reading the code showed three ways in which they could hurt a cluster without su
 - An exception of the parser ended the task, and a persistent error had no exit. After 60 s of failures the agent now reports the error. A departure is then blocked with a remedy, and a former primary is compared in all tables.
 - A request that found the new primary still read-only waited for the next interval, of up to 60 s. The first writable status now starts the scan.
 - The agent decoded every column of every table in its event loop, just after a promotion. The server now selects the tables that have an expression.
+  With 11,000 tables of 10 columns and no expression, on 8.4 and 9.6 (six runs each way), a scan went from 2.2–2.8 s to 0.45–0.65 s, the agent's CPU time from 1.2–1.5 s to at most 0.05 s,
+  and the longest delay of its loop from 98–189 ms to 2–5 ms. Tables that have an expression or a `CHECK` constraint still cost as much as before.
 
 **Tests.** `test_recomputed_values.py`, `test_mysql_diverging_statements.py` and `test_mysql_diverging_ddl.py`.

@@ -3,7 +3,8 @@
 A periodic scan of the dictionary misses a table that is created or renamed, and then converted.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -38,12 +39,20 @@ def _find_operand(tokens: Sequence[str], keyword: str) -> Sequence[str]:
     return tokens[words.index(keyword) + 1 :] if keyword in words else ()
 
 
+def _may_be_dependent(build_table: Callable[[], TableDefinition]) -> bool:
+    """An exception would end the check of the log, for which a promotion waits."""
+    try:
+        return bool(find_dependent_parts(build_table()))
+    except (LookupError, RecursionError):
+        return True
+
+
 def _is_dependent_creation(statement: TableStatement) -> bool:
     elements = statement.nodes[0] if statement.nodes else ""
     if not isinstance(elements, list) or not any("stored" in element for element in split_list(elements)):
         return False
     addition = TableStatement(statement.table_name, False, ["add", elements])
-    return bool(find_dependent_parts(apply_alteration(TableDefinition(), addition)))
+    return _may_be_dependent(lambda: apply_alteration(TableDefinition(), addition))
 
 
 async def _read_dependence(session: Session, name: str) -> bool | None:
@@ -52,7 +61,7 @@ async def _read_dependence(session: Session, name: str) -> bool | None:
         queries = list_definition_queries((name[:index], name[index + 1 :]))
         results = [await session.execute(query, *parameters) for query, parameters in queries]
         if tables := build_definitions([[row.values() for row in rows] for rows in results]):
-            return any(map(find_dependent_parts, tables.values()))
+            return _may_be_dependent(partial(next, iter(tables.values())))
     return None
 
 
