@@ -5,12 +5,13 @@ import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable
-from time import monotonic
+from time import monotonic, process_time
 
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, write_bytes
 from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
+from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.basis import BasisReader
 from ackctl.relay.codec import FRAME_LENGTH_SIZE
 from ackctl.relay.decoder import FrameDecoder
@@ -76,10 +77,19 @@ class MemberRelay:
         self._requests: tuple[bytes, ...] = ()
         self._consumed_offset = self._reported_offset = self._data_offset = 0
         self._share = 1.0
+        self._grants = GrantHolder(monotonic())
         self._is_leaving = False
         self._report_task = asyncio.create_task(self._report_until_removal())
 
+    def get_grant(self) -> Grant:
+        return self._grants.get_grant(monotonic())
+
+    def _measure_usage(self) -> Usage:
+        return Usage(data_size=self._data_offset, link_size=self._consumed_offset, cpu_seconds=process_time())
+
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        if update.grant:
+            self._grants.renew_grant(update.grant, monotonic())
         self._share = update.share or self._share
         self._max_rate = update.limits.max_rate if update.limits else self._max_rate
         return RelayStatus(
@@ -89,6 +99,7 @@ class MemberRelay:
             rate_limit=self._route.rate_limit,
             error=self._route.end_cause if self._route.end_offset == 0 else None,
             is_source_silent=not self._is_leaving and monotonic() - self._routed_at > CONNECTION_TIMEOUT,
+            usage=self._measure_usage(),
         )
 
     async def run(self) -> None:

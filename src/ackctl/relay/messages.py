@@ -11,6 +11,7 @@ from msgspec import Struct
 from ackctl.engines.clone_stream import write_bytes
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.protocol.grant import Grant, Usage
 
 SETTINGS_FILE = "relay.json"
 CREDENTIALS_FILE = "relay.pem"
@@ -70,6 +71,7 @@ class RelayUpdate(Struct, frozen=True):
     limits: RelayLimits | None = None
     share: float | None = None
     """The part of `max_rate` that commit latency permits on this host."""
+    grant: Grant | None = None
 
 
 class RelayStatus(Struct, frozen=True, kw_only=True):
@@ -82,6 +84,7 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     error: str | None = None
     is_source_silent: bool = False
     """The source has answered no report of this member for `CONNECTION_TIMEOUT`."""
+    usage: Usage = Usage()
 
 
 class Subscription(Struct, frozen=True, tag=True):

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import socket
 import ssl
-from time import monotonic
+from time import monotonic, process_time
 
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
+from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
 from ackctl.relay.chain import Chain
 from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR, StreamEncoder
@@ -61,6 +62,7 @@ class SourceRelay:
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
         self._share = self._member_share = 1.0
+        self._grants = GrantHolder(monotonic())
         self._offers = OfferTracker(settings.answer_timeout)
         self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream())
         self._stream_format: StreamFormat | None = None
@@ -74,7 +76,20 @@ class SourceRelay:
         self._sender_lock = asyncio.Lock()
         self._link_stopwatch = Stopwatch()
 
+    def get_grant(self) -> Grant:
+        return self._grants.get_grant(monotonic())
+
+    def _measure_usage(self) -> Usage:
+        return Usage(
+            data_size=self._encoder.data_offset,
+            link_size=self._buffer.end_offset,
+            cpu_seconds=process_time(),
+            link_wait_seconds=self._link_stopwatch.get_seconds(),
+        )
+
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        if update.grant:
+            self._grants.renew_grant(update.grant, monotonic())
         self._share = update.share or self._share
         if update.limits and update.limits.version > self._limits.version:
             self._limits = update.limits
@@ -86,6 +101,7 @@ class SourceRelay:
             link_bytes=self._buffer.end_offset,
             max_rate=self._limits.max_rate,
             rate_limit=self._get_rate_limit(),
+            usage=self._measure_usage(),
         )
 
     async def run(self) -> None:

@@ -11,6 +11,7 @@ from typing import Any
 import structlog
 
 from ackctl.agent.jobs.workers import WorkerPool
+from ackctl.protocol.grant import Grant, Usage
 
 RATE_WINDOW = 30.0
 BLOCKER_DELAY = 3.0
@@ -63,6 +64,10 @@ class Job:
         self.name = name
         self.priority = priority
         self.progress = Progress()
+        self.grant = Grant()
+        """The scheduler replaces this."""
+        self.usage = Usage()
+        """The job replaces this."""
         self._workers = workers
         self.task = asyncio.create_task(function(self), name=name)
 
