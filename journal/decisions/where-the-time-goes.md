@@ -30,3 +30,11 @@ The primary's host used 1.0 of 7 cores throughout, and the donor's 1.7 in the co
 
 Two things follow. The copy must send fewer bytes. And **the phases after it took 0.71 T**, more than twice the whole target, so a faster relay alone cannot reach 0.3 T.
 They are also the only ones that fill the recipient's cores. `plan` estimated 139 s.
+
+### On a throttled disk
+
+In the case `throttle-recipient`, the recipients' disks take 100 MB/s and the cap is 200 MB/s. The limit is 67 s. After 240 s the page check was still running.
+
+- The copy took 210 s and used 29% of the spare bandwidth, so the recipients mostly waited for the pacing.
+- The neighbor's p99 was still 30 to 360 ms in most seconds, against about 6 ms in the first 24 s of the baseline. Its longest commit took 2.8 s.
+- The reported ratio of 0.59 is false. The neighbor stalled for up to 1 s in the baseline's last 4 s, without any clone, which made that p99 652 ms.
