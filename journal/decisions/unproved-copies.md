@@ -30,4 +30,12 @@ An adopted cluster whose local accounts differ then needs `verify --skip`.
 **Wrong guess.** The modeled agents passed, and MySQL never finished. A restarted replica reported lag, so it was told to omit fsyncs. Such a copy is not compared,
 and its catch-up ends only with a barrier, which a read-only primary does not write. No replica of an unproved primary omits fsyncs now.
 
+**Found afterwards.**
+
+- The preference for a proved copy ignored the primary's tail. If `ack_floor` needed the crashed primary, it recovered with that tail, became errant, and writes waited for its rebuild.
+  If only it held the required set, writes waited for a comparison although a proved replica had caught up. It now stays read-only until such a replica has applied its log, and then fails over to it.
+  Cutting the tail instead would not help after a power loss, when the tail can be acknowledged.
+- A suspect for all tables inherits `doubts_reporter`, and the file is never pruned. Any later one therefore made a copy unproved again, however old its crash. It now names the sequence of that crash.
+- The comparison that writes await yielded to the other clusters and jobs of its host. It now counts as a write outage.
+
 **Tests.** `test_unproved_copies.py`, `test_mysql_account_tables.py`, `test_mysql_volume_rollback.py` and `test_mysql_log_volume.py`. The model checker has no unproved copies.

@@ -1,11 +1,17 @@
 """A crash leaves a copy without a proof that its volumes are from one moment. db-1 is the primary."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
+from ackctl.agent.provisioning.throttle import get_local_feedback
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import WriteMode
+from ackctl.protocol.findings import append_suspect
+from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.reasons import Blocked, Converged
+from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.rows import restore_rows, summarize_rows
 from ackctl.protocol.verification import VerificationState
 from tests.protocol.test_verification import SUSPECT, ComparedCluster, list_donors
@@ -13,15 +19,19 @@ from tests.support.planned_cluster import get_kinds
 
 CRASH_SUSPECT = replace(SUSPECT, table=None, blocks_promotion=True, doubts_reporter=True)
 NAMES = ("db-1", "db-2", "db-3")
+TAIL_SET = GtidSet.from_intervals([("new-db-1", 2, 3)])
 
 
-def crash_servers(crashed_names, unproved_names):
-    cluster = ComparedCluster()
+def restart_servers(cluster, crashed_names, unproved_names):
     cluster.results = dict.fromkeys(NAMES, VerificationState.RUNNING)
     for name in crashed_names:
         suspects = (CRASH_SUSPECT,) * (name in unproved_names)
         cluster.reports[name] = {"incarnation": f"second-{name}", "suspect_tables": suspects}
-    cluster.run_for(20)
+    return cluster.run_for(20)
+
+
+def crash_servers(crashed_names, unproved_names):
+    restart_servers(cluster := ComparedCluster(), crashed_names, unproved_names)
     return cluster
 
 
@@ -83,3 +93,67 @@ def test_lag_behind_a_read_only_primary_does_not_prevent_the_comparison():
 def test_recovery_keeps_a_primary_unproved():
     primary = crash_servers(NAMES, NAMES).record.primary_instance
     assert restore_rows(primary, summarize_rows(primary.rows)).rows.unproved_since
+
+
+class ClusterWithTail(ComparedCluster):
+    """Only db-1 holds `TAIL_SET`, until a replica attaches to it."""
+
+    def __init__(self, **settings):
+        self.tail_holders = set()
+        super().__init__(**settings)
+
+    def get_observations(self):
+        observations = super().get_observations()
+        for name, observation in observations.items():
+            if (
+                self.tail_holders
+                and observation.is_source_connected
+                and self.record.primary.instance == "db-1"
+            ):
+                self.tail_holders |= {name} if self.record.primary.incarnation == "second-db-1" else set()
+            if name in self.tail_holders:
+                held_set = observation.held_set | TAIL_SET
+                observations[name] = replace(observation, held_set=held_set, applied_set=held_set)
+        return observations
+
+
+@pytest.mark.parametrize(
+    ("crashed_names", "settings"),
+    [(NAMES, {}), (("db-1",), {"ack_count": 2, "ack_floor": 2}), (("db-1",), {"replicas": 1})],
+)
+def test_unproved_primary_that_is_ahead_hands_its_log_to_a_proved_replica(crashed_names, settings):
+    cluster = ClusterWithTail(**settings)
+    cluster.tail_holders.add("db-1")
+    taken = restart_servers(cluster, crashed_names, ["db-1"])
+    assert not cluster.record.instances["db-1"].is_defective and not list_donors(taken)
+    assert cluster.record.primary.instance != "db-1" and is_writable(cluster)
+    assert cluster.record.durability.checkpoint >= TAIL_SET
+
+
+@pytest.mark.parametrize("name", ["db-1", "db-2"])
+def test_later_suspect_does_not_repeat_a_recorded_crash(name):
+    cluster = crash_servers(NAMES, NAMES)
+    cluster.results = {}
+    cluster.run_for(20)
+    cluster.results = dict.fromkeys(NAMES, VerificationState.RUNNING)
+    cluster.reports[name]["suspect_tables"] = append_suspect((CRASH_SUSPECT,), None, "test", cluster.now)
+    cluster.run_for(5)
+    assert list_serving_replicas(cluster) == ["db-2", "db-3"]
+    assert cluster.record.instances["db-2"].rows.blocks_promotion
+
+
+def test_later_suspect_carries_an_unrecorded_crash():
+    cluster = ComparedCluster()
+    cluster.results = dict.fromkeys(NAMES, VerificationState.RUNNING)
+    suspects = append_suspect(append_suspect((CRASH_SUSPECT,), None, "test", 1.0), None, "test", 2.0)
+    cluster.reports["db-2"] = {"incarnation": "second-db-2", "suspect_tables": suspects}
+    cluster.run_for(20)
+    assert list_serving_replicas(cluster) == ["db-3"]
+
+
+@pytest.mark.parametrize("unproved_names", [(), NAMES])
+def test_no_other_cluster_slows_the_comparison_that_writes_await(unproved_names):
+    cluster = crash_servers(NAMES, unproved_names)
+    primary = Mock(observation=replace(cluster.get_observations()["db-1"], is_gate_open=False))
+    primary.state_file.current.configuration = attach_manifest(cluster.record, "db-1")
+    assert get_local_feedback(primary).has_write_outage == bool(unproved_names)

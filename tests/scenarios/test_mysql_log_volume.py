@@ -266,3 +266,16 @@ def test_crashed_cluster_with_a_redo_volume_takes_writes_only_after_a_comparison
         (enablement,) = scenario.get_events("enable_writes")
         assert scenario.get_events("rows_verified")[0].time <= enablement.time
         assert not scenario.get_events("start_clone")
+
+
+def test_crashed_primary_with_a_redo_volume_hands_its_tail_to_its_only_replica(volume, start_scenario):
+    """The promotion of that replica without the tail would stop writes until the primary is rebuilt."""
+    mysql = {"encryption": True, "options": create_options(volume)}
+    with start_scenario(host_count=3, replicas=1, mysql=mysql) as scenario:
+        with scenario.inject(faults.Partition(scenario.replicas, peers=scenario.primary)):
+            assert scenario.write(scenario.primary) != SUCCESS
+            scenario.inject(faults.Kill(scenario.primary))
+            scenario.wait_for_events("promote")
+        scenario.wait_until_ready()
+        scenario.wait_for_writes()
+        assert scenario.get_events("suspect_table") and not scenario.get_events("start_clone")

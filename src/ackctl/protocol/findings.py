@@ -19,6 +19,12 @@ class SuspectTable(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Clients may have seen values that only the primary has, so a failover could lose them."""
     doubts_reporter: bool = False
     """The primary's own rows may be the wrong ones, so a difference does not show that a replica's are."""
+    doubted_sequence: int = 0
+    """The `sequence` of the replaced suspect that has set `doubts_reporter`, or 0 if this one has."""
+
+    def has_new_doubt(self, recorded_sequence: int) -> bool:
+        """A doubt up to `recorded_sequence` is in the record already, or a comparison has ended it."""
+        return self.doubts_reporter and (self.doubted_sequence or self.sequence) > recorded_sequence
 
 
 def append_suspect(
@@ -40,7 +46,7 @@ def append_suspect(
         table, others = None, ()
     replaced = [suspect for suspect in suspects if suspect not in others]
     blocks_promotion |= any(suspect.blocks_promotion for suspect in replaced)
-    doubts_reporter |= any(suspect.doubts_reporter for suspect in replaced)
+    doubted_sequences = [item.doubted_sequence or item.sequence for item in replaced if item.doubts_reporter]
     return (
         *others,
         SuspectTable(
@@ -48,6 +54,7 @@ def append_suspect(
             table=table,
             reason=reason,
             blocks_promotion=blocks_promotion,
-            doubts_reporter=doubts_reporter,
+            doubts_reporter=doubts_reporter or bool(doubted_sequences),
+            doubted_sequence=0 if doubts_reporter else max(doubted_sequences, default=0),
         ),
     )

@@ -11,6 +11,7 @@ from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
 from ackctl.agent.resources.rate_control import MIN_SHARE, LatencyController
 from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.configuration import CloneOrder, Peer, PrimaryRole, ReplicaRole
+from ackctl.protocol.recovery.rows import get_own_rows
 
 FEEDBACK_PATH = "/v1/instances/{instance}/latency-verdict"
 REQUEST_TIMEOUT = 1.0
@@ -33,7 +34,8 @@ def get_local_feedback(instance: Instance) -> LatencyFeedback:
         configuration.manifest and configuration.manifest.checkpoint
     )
     lacks_ackers = observation.connected_acker_count - len(observation.late_replicas) < role.ack_count
-    return LatencyFeedback(has_write_outage=is_established and lacks_ackers)
+    is_unproved = get_own_rows(configuration).is_unproved
+    return LatencyFeedback(has_write_outage=is_unproved or (is_established and lacks_ackers))
 
 
 class Throttle:

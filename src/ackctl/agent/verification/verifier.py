@@ -75,8 +75,8 @@ class Verifier:
         if previous_job:
             previous_job.cancel()
         if order := _get_order(configuration):
-            # A check that suspects some tables blocks a switchover until they are compared.
-            priority = Priority.URGENT if order.tables else Priority.NORMAL
+            # Suspect tables block a switchover, and an unproved copy takes no clients.
+            priority = Priority.URGENT if order.tables or order.includes_accounts else Priority.NORMAL
             name = f"verification {instance.name}"
             self._job = self._jobs.start_job(name, priority, lambda job: self._run_order(job, order))
         elif previous_job:

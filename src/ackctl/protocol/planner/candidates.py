@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from ackctl.protocol.eligibility import may_promote
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.record import InstanceRecord
@@ -24,7 +25,7 @@ class Rank(NamedTuple):
 
     takes_no_writes: bool
     """It needs an operator: its applier has failed, or too few instances are in other zones."""
-    is_unproved: bool
+    awaits_comparison: bool
     """It takes no writes until all of its rows have been compared."""
     cost: float
     """Seconds without writes, and the penalties."""
@@ -53,7 +54,7 @@ def choose_candidate(
         apply_time = _estimate_apply_time(observation, elapsed)
         return Rank(
             takes_no_writes=lacks_cross_zone_replicas(view, candidate) or math.isinf(apply_time),
-            is_unproved=candidate.rows.unproved_since is not None,
+            awaits_comparison=_awaits_comparison(view, candidate, observations),
             cost=apply_time
             + _estimate_rebuild_cost(view, candidate, observations)
             + NEWER_SERIES_PENALTY * is_newer
@@ -72,6 +73,34 @@ def can_follow(replica: Observation, successor: Observation) -> bool:
     """A replica needs a rebuild if it is ahead of the new primary, or behind that primary's log."""
     position = get_received_position(replica)
     return replica.held_set <= successor.held_set and can_replicate_from(position, successor)
+
+
+def list_proved_followers(
+    view: ClusterView, source: InstanceRecord, observations: Mapping[str, Observation]
+) -> list[InstanceRecord]:
+    """Return the replicas that can receive the log of the unproved `source`, and then take writes."""
+    return [
+        replica
+        for replica in view.replicas
+        if (observation := observations.get(replica.name))
+        and may_promote(replica)
+        and not (replica.is_defective or replica.rows.unproved_since or observation.is_applier_failed)
+        and not lacks_cross_zone_replicas(view, replica)
+        and can_follow(observation, observations[source.name])
+    ]
+
+
+def _awaits_comparison(
+    view: ClusterView, candidate: InstanceRecord, observations: Mapping[str, Observation]
+) -> bool:
+    """An unproved copy that is ahead of all proved ones hands its log over, which saves its own rebuild."""
+    if candidate.rows.unproved_since is None:
+        return False
+    held_set, followers = (
+        observations[candidate.name].held_set,
+        list_proved_followers(view, candidate, observations),
+    )
+    return not followers or any(held_set <= observations[follower.name].held_set for follower in followers)
 
 
 def meets_floor(view: ClusterView, primary: InstanceRecord, replicas: Iterable[InstanceRecord]) -> bool:

@@ -1,6 +1,7 @@
 """A healthy primary that refuses writes is replaced if enough replicas could follow another instance.
 
-Its replicas may be cut off from it, or need transactions that only another log still has.
+Its replicas may be cut off from it, or need transactions that only another log still has. It may also be
+unproved (rule 20), while a replica is not.
 """
 
 from collections.abc import Mapping, Sequence
@@ -8,11 +9,17 @@ from collections.abc import Mapping, Sequence
 from ackctl.protocol import eligibility
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.planner.candidates import can_follow, choose_candidate, meets_floor
+from ackctl.protocol.planner.candidates import (
+    can_follow,
+    choose_candidate,
+    list_proved_followers,
+    meets_floor,
+)
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import CatchingUp, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import ReplaceIsolatedPrimary
+from ackctl.protocol.steps.promotion import ReplaceUnprovedPrimary
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.view import ClusterView
 
@@ -23,7 +30,7 @@ BACKOFF_FACTOR = 4
 
 def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observation: Observation) -> Decisions:
     record = view.record
-    if observation.is_gate_open or not record.established_ack_count or record.durability.is_exposed:
+    if observation.is_gate_open or not record.established_ack_count:
         return
     live = {
         instance.name: live_observation
@@ -35,6 +42,11 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
     replicas = [replica for replica in view.replicas if replica.name in live]
     behind = [replica for replica in replicas if replica.is_defective]
     backoff = BACKOFF_FACTOR ** sum(instance.isolation_count for instance in view.instances)
+    retry_at = record.promoted_at + (backoff - 1) * TIMEOUTS.primary_isolation
+    if primary.rows.unproved_since and primary.name in live:
+        yield from _plan_unproved_primary(view, primary, live, retry_at)
+    if record.durability.is_exposed:
+        return
     cut_off = []
     for replica in replicas:
         if replica.unhealthy_since is not None and _is_disconnected(view, replica):
@@ -53,7 +65,6 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
         return
     # Replicas that have all lost the primary are assumed to reach each other.
     targets = [item for item in cut_off if _can_serve(view, item, cut_off + behind, live)]
-    retry_at = record.promoted_at + (backoff - 1) * TIMEOUTS.primary_isolation
     if behind and view.now < retry_at:
         yield Timer(retry_at)
     elif behind:
@@ -69,6 +80,24 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
         targets = [target for target in targets if target.isolation_count == lowest_count]
         target = choose_candidate(view, targets, live, elapsed=0.0)
         yield ReplaceIsolatedPrimary(primary.name, target.name, tuple(item.name for item in cut_off + behind))
+
+
+def _plan_unproved_primary(
+    view: ClusterView, primary: InstanceRecord, live: Mapping[str, Observation], retry_at: float
+) -> Decisions:
+    peers = [item for item in view.instances if item.name in live and not item.is_defective]
+    targets = [
+        replica
+        for replica in list_proved_followers(view, primary, live)
+        if live[primary.name].held_set <= live[replica.name].held_set
+        and _can_serve(view, replica, peers, live)
+    ]
+    if targets and view.now < retry_at:
+        yield Timer(retry_at)
+    elif targets:
+        yield ReplaceUnprovedPrimary(
+            primary.name, choose_candidate(view, targets, live, elapsed=0.0).name, ()
+        )
 
 
 def defer_rebuilds(view: ClusterView, primary: Observation, decisions: Decisions) -> Decisions:

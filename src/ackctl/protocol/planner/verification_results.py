@@ -27,9 +27,12 @@ def plan_verification_results(view: ClusterView) -> Decisions:
             continue
         for suspect in observation.suspect_tables:
             if suspect.sequence > instance.rows.suspect_sequence:
-                # A later suspect inherits `doubts_reporter`, but a primary that still runs has not crashed.
+                has_doubt = suspect.has_new_doubt(instance.rows.suspect_sequence)
+                # A controller of the previous release can have promoted it without recording the suspect.
                 is_running_primary = (name, observation.incarnation) == view.record.primary
-                yield RecordSuspectTable(name, suspect, suspect.doubts_reporter and not is_running_primary)
+                yield RecordSuspectTable(
+                    name, replace(suspect, doubts_reporter=has_doubt), has_doubt and not is_running_primary
+                )
         comparison, report = instance.rows.comparison, observation.verification
         if comparison is None or report is None or report.number != comparison.number:
             continue

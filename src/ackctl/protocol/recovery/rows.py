@@ -51,6 +51,13 @@ def restore_rows(instance: InstanceRecord, summary: ManifestRows | UnsetType) ->
     return replace(instance, rows=replace(rows, difference=difference), defect=defect)
 
 
+def get_own_rows(configuration: Configuration) -> ManifestRows:
+    """Return what the manifest of `configuration` says about the rows of its instance."""
+    members = dict(configuration.manifest.members) if configuration.manifest else {}
+    member = members.get(configuration.instance)
+    return (member.rows if member else None) or ManifestRows()
+
+
 def awaits_comparison(configuration: Configuration, suspect: SuspectTable) -> bool:
     """Return whether the instance of `configuration` may still be compared for its own `suspect`.
 
@@ -58,6 +65,5 @@ def awaits_comparison(configuration: Configuration, suspect: SuspectTable) -> bo
     """
     if configuration.manifest is None or isinstance(configuration.role, PrimaryRole):
         return False
-    member = dict(configuration.manifest.members).get(configuration.instance)
-    rows = (member.rows if member else None) or ManifestRows()
+    rows = get_own_rows(configuration)
     return rows.is_suspect or suspect.sequence > rows.suspect_sequence

@@ -120,6 +120,14 @@ class ReplaceIsolatedPrimary(Step, frozen=True):
         return StartFailover(self.cause).describe()
 
 
+class ReplaceUnprovedPrimary(ReplaceIsolatedPrimary, frozen=True):
+    """Start a failover to a proved replica that has applied the whole log of a read-only primary."""
+
+    @property
+    def cause(self) -> str:
+        return f"{self.instance} is unproved, and the proved {self.target} has applied all that it holds"
+
+
 class FenceInstance(Step, frozen=True):
     instance: str
 
