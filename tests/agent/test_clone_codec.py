@@ -20,10 +20,13 @@ from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.relay import codec, encoder
 from ackctl.relay.basis import BasisReader
-from ackctl.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, BasisBlock, Extent, ExtentFinder
+from ackctl.relay.blocks import BlockCutter
+from ackctl.relay.codec import FRAME_LENGTH_SIZE, PAGE_SIZE, Extent, ExtentFinder
 from ackctl.relay.decoder import FrameDecoder
 from ackctl.relay.messages import ANSWER_TIMEOUT, MemberReport
 from ackctl.relay.offers import OfferTracker
+from ackctl.relay.shared_memory import SharedMemory
+from ackctl.relay.worker_pool import WorkerPool
 from ackctl.sim.peer import FrameKind, encode_frame
 
 ENDPOINT = SimCloneEndpoint(password="", link_path="")
@@ -33,18 +36,24 @@ MIB = 1024**2
 class Link:
     """Delivers each frame to every member, and calls `disturb` after each frame and each answer."""
 
-    def __init__(self, bases, max_rate=10**8, disturb=lambda: None, endpoint=ENDPOINT):
+    def __init__(self, bases, max_rate=10**8, disturb=lambda: None, endpoint=ENDPOINT, worker_count=0):
         self.size = 0
-        self._endpoint = endpoint
+        self._endpoint, self._worker_count = endpoint, worker_count
         self.offers = OfferTracker(ANSWER_TIMEOUT)
         self._max_rate, self._disturb = max_rate, disturb
         self._reports = {name: MemberReport(has_basis=bool(paths)) for name, paths in bases.items()}
         self._blocks = {name: [] for name in bases}
-        self._decoders = {
-            name: FrameDecoder(BasisReader(paths, endpoint.list_basis_paths), partial(self._add_answer, name))
-            for name, paths in bases.items()
-        }
+        self._decoders = {name: self._create_decoder(name, paths) for name, paths in bases.items()}
         self.offers.resolve_offers(self._reports, 0, 0)
+
+    def _create_pool(self):
+        workers = WorkerPool(lambda: 2 * self._worker_count)
+        workers.add_workers(self._worker_count)
+        return workers
+
+    def _create_decoder(self, name, paths):
+        basis = BasisReader(paths, self._endpoint.list_basis_paths, workers := self._create_pool())
+        return FrameDecoder(basis, workers, partial(self._add_answer, name))
 
     def _add_answer(self, name, block_offset, pages):
         self.offers.add_answers(MemberReport(member=name, answers={block_offset: pages}), 0)
@@ -70,7 +79,8 @@ class Link:
             writer = ThreadedSocket(listener.accept()[0])
         writer.queue_bytes(stream)
         writer.close()
-        await encoder.StreamEncoder(self, self.offers, self._endpoint.parse_stream()).encode_stream(reader)
+        parser = self._endpoint.parse_stream()
+        await encoder.StreamEncoder(self, self.offers, parser, self._create_pool()).encode_stream(reader)
         reader.close()
         for blocks in self._blocks.values():
             assert b"".join(await asyncio.gather(*blocks)) == stream
@@ -158,7 +168,7 @@ async def test_stream_is_restored_whatever_happens_to_the_bases(tmp_path, protoc
         if generator.random() < probability:
             damage_file(generator.choice(paths), generator)
 
-    link = Link(bases, generator.randrange(10**6, 10**7), disturb, endpoint)
+    link = Link(bases, generator.randrange(10**6, 10**7), disturb, endpoint, worker_count=seed % 2)
     await link.assert_restores(encode_files(files, generator.randrange(1000, 100_000)))
 
 
@@ -268,10 +278,11 @@ async def test_donor_is_read_no_faster_than_a_multiple_of_the_link_limit():
     assert time.monotonic() - started_at > 0.9 * 2 / encoder.MAX_DATA_RATE_FACTOR
 
 
-@pytest.mark.parametrize("basis_block", [None, BasisBlock(bytearray(30), {0: (0, 10), 2: (20, 30)})])
-def test_delta_that_omits_an_unverified_page_is_refused(basis_block):
+@pytest.mark.parametrize("verified_spans", [[], [(0, 10), (20, 30)]])
+def test_delta_that_omits_an_unverified_page_is_refused(verified_spans):
+    delta = codec.create_delta(bytes(30), 0, [(0, 20)], False)
     with pytest.raises(CloneStreamError, match="omits data that no basis has"):
-        codec.restore_block(codec.create_delta(bytes(30), 0, [(0, 20)], False), basis_block)
+        codec.restore_block(delta, memoryview(bytearray(30)), verified_spans)
 
 
 def test_digests_depend_on_the_key():
@@ -302,3 +313,29 @@ async def test_late_member_suspends_offers_until_it_has_caught_up():
 
     offers.resolve_offers(dict.fromkeys("ab", MemberReport(has_basis=True, consumed_offset=100)), 200, 9)
     assert offers.is_delta_possible
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_blocks_split_no_page_and_keep_back_nothing_at_the_end(protocol, seed):
+    generator, (endpoint, encode_files) = random.Random(seed), protocol
+    files = {"a": generator.randbytes(40 * PAGE_SIZE), "b": generator.randbytes(9 * PAGE_SIZE + 5)}
+    stream, cutter = encode_files(files), BlockCutter(endpoint.parse_stream(), SharedMemory())
+    offsets = sorted({0, len(stream), *generator.sample(range(len(stream)), generator.choice([5, 500]))})
+    blocks = [cutter.cut_block(stream[start:end]) for start, end in pairwise(offsets)]
+
+    assert b"".join(block.content for block in blocks) == stream
+    pages = [
+        (extent.path, extent.offset + start - extent.start, block.content[start:end])
+        for block in blocks
+        for extent in block.extents
+        for start, end in extent.list_pages()
+    ]
+    assert pages == [
+        (name, offset, content[offset : offset + PAGE_SIZE])
+        for name, content in files.items()
+        for offset in range(0, len(content), PAGE_SIZE)
+    ]
+
+
+async def test_stream_that_ends_within_a_page_is_restored():
+    await Link({"a": []}).assert_restores(create_stream({"a": bytes(4 * PAGE_SIZE)})[: 2 * PAGE_SIZE])

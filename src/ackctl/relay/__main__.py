@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from ackctl.engines.mysql.cloning.tablespace_keys import disable_core_dumps
 from ackctl.relay.fork_server import serve_requests
 from ackctl.relay.member import MemberRelay
 from ackctl.relay.messages import (
@@ -38,6 +39,7 @@ async def _wait_for_deletion() -> None:
 
 
 async def run_relay(agent_listener: socket.socket, *listeners: socket.socket) -> None:
+    disable_core_dumps()
     settings = msgspec.json.decode(Path(SETTINGS_FILE).read_bytes(), type=RelaySettings)
     relay = MemberRelay(settings, *listeners) if settings.member else SourceRelay(settings, *listeners)
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from ackctl.relay.codec import BasisBlock, Extent, Offer, Span, compute_digest, merge_spans
+from ackctl.relay.worker_pool import WorkerPool
 
 THREAD_COUNT = 2
 
@@ -20,25 +21,29 @@ class ExtentLookup(NamedTuple):
 
 
 class BasisReader:
-    def __init__(self, directories: Sequence[str], list_basis_paths: Callable[[str], list[str]]) -> None:
+    def __init__(
+        self, directories: Sequence[str], list_basis_paths: Callable[[str], list[str]], workers: WorkerPool
+    ) -> None:
+        self._workers = workers
         self._directories = directories
         self._list_basis_paths = list_basis_paths
         self._executor = ThreadPoolExecutor(THREAD_COUNT)
 
     async def read_block(self, offer: Offer) -> BasisBlock:
-        """Try each basis for the pages that the earlier ones lack. Only the reads run in threads."""
-        block = BasisBlock(bytearray(offer.block_size), {})
-        loop, content, lookups, page_count = asyncio.get_running_loop(), memoryview(block.content), [], 0
+        """Try each basis for the pages that the earlier ones lack. A read that hangs occupies no worker."""
+        block = BasisBlock(self._workers.memory.allocate_buffer(offer.block_size), {})
+        loop, content, lookups, page_count = asyncio.get_running_loop(), block.content, [], 0
         for extent in offer.extents:
             pages = dict(enumerate(extent.list_pages(), page_count))
             page_count += len(pages)
             lookups.append(ExtentLookup(extent, pages, iter(self._list_paths(extent.path))))
         while lookups := [lookup for lookup in lookups if lookup.missing_pages]:
             lookups = await loop.run_in_executor(self._executor, _read_next_bases, lookups, content)
+            spans = {index: span for lookup in lookups for index, span in lookup.missing_pages.items()}
+            indexes = await self._workers.run_job(_verify_pages, offer, content, spans) if spans else set()
             for lookup in lookups:
-                for index, (start, end) in list(lookup.missing_pages.items()):
-                    if compute_digest(content[start:end], offer.key) == offer.digests[index]:
-                        block.verified_pages[index] = lookup.missing_pages.pop(index)
+                for index in indexes.intersection(lookup.missing_pages):
+                    block.verified_pages[index] = lookup.missing_pages.pop(index)
         return block
 
     def _list_paths(self, donor_path: str) -> list[str]:
@@ -47,6 +52,15 @@ class BasisReader:
             donor_path = os.path.basename(donor_path)
         paths = self._list_basis_paths(donor_path)
         return [os.path.join(directory, path) for directory in self._directories for path in paths]
+
+
+def _verify_pages(offer: Offer, content: memoryview, spans: dict[int, Span]) -> set[int]:
+    """Return the indexes of the `spans` of `content` that match the digests of `offer`."""
+    return {
+        index
+        for index, (start, end) in spans.items()
+        if compute_digest(content[start:end], offer.key) == offer.digests[index]
+    }
 
 
 def _read_next_bases(lookups: list[ExtentLookup], content: memoryview) -> list[ExtentLookup]:

@@ -66,7 +66,7 @@ class Delta(Struct, frozen=True, array_like=True, tag=1):
 class BasisBlock(Struct, frozen=True):
     """What a member has found for an offer."""
 
-    content: bytearray
+    content: memoryview
     verified_pages: dict[int, Span]
     """By index in the offer. The rest of `content` is undefined."""
 
@@ -89,6 +89,10 @@ class ExtentFinder:
         self._parser = parser
         self._request = next(parser)
         self._partial_field = b""
+
+    def is_within_range(self) -> bool:
+        """Return whether the next byte continues a `StreamRange`, given that the last one was in one."""
+        return isinstance(self._request, StreamRange) and self._request.path is not None
 
     def find_extents(self, block: Buffer) -> list[Extent]:
         extents, index = [], 0
@@ -150,25 +154,21 @@ def create_delta(block: Buffer, block_offset: int, omitted_spans: list[Span], ma
     return Delta(block_offset, len(block), omitted_spans, False, memoryview(payload))
 
 
-def restore_block(delta: Delta, basis_block: BasisBlock | None) -> Buffer:
-    """Every byte of the result is from the payload or from a verified page."""
+def restore_block(delta: Delta, content: memoryview, verified_spans: list[Span]) -> None:
+    """Fill `content` from the payload, except for omitted spans, which must lie within `verified_spans`."""
     payload = delta.payload
     if delta.is_compressed:
         payload = memoryview(_CONTEXTS.decompressor.decompress(payload))
     gaps = list(_iterate_gaps(delta.omitted_spans, delta.block_size))
-    verified_spans = merge_spans(basis_block.verified_pages.values()) if basis_block else []
     if len(payload) != sum(end - start for start, end in gaps) or not all(
         any(low <= start and end <= high for low, high in verified_spans)
         for start, end in delta.omitted_spans
     ):
         raise CloneStreamError(f"the block at offset={delta.block_offset} omits data that no basis has")
-    if basis_block is None:
-        return payload
-    content, index = memoryview(basis_block.content), 0
+    index = 0
     for start, end in gaps:
         content[start:end] = payload[index : index + end - start]
         index += end - start
-    return content
 
 
 def encode_frame(frame: Offer | Delta) -> bytes:

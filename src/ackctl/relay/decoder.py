@@ -1,23 +1,23 @@
-"""A member's pipeline: it answers offers, and restores the donor's blocks in threads and in order."""
+"""A member's pipeline: it answers offers, and restores the donor's blocks in jobs and in order."""
 
 import asyncio
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
 from ackctl.engines.threaded_socket import Buffer
 from ackctl.relay import codec
 from ackctl.relay.basis import BasisReader
-from ackctl.relay.codec import BasisBlock, Offer
-
-DECODING_THREAD_COUNT = 2
+from ackctl.relay.codec import BasisBlock, Delta, Offer
+from ackctl.relay.worker_pool import WorkerPool
 
 
 class FrameDecoder:
-    def __init__(self, basis: BasisReader, send_answer: Callable[[int, frozenset[int]], None]) -> None:
+    def __init__(
+        self, basis: BasisReader, workers: WorkerPool, send_answer: Callable[[int, frozenset[int]], None]
+    ) -> None:
         """`send_answer` gets a block's offset and the indexes of its verified pages."""
         self._basis = basis
         self._send_answer = send_answer
-        self._decoding_executor = ThreadPoolExecutor(DECODING_THREAD_COUNT)
+        self._workers = workers
         self._lookups: dict[int, asyncio.Task[BasisBlock]] = {}
 
     def submit_frame(self, body: Buffer) -> asyncio.Future[Buffer] | None:
@@ -30,9 +30,13 @@ class FrameDecoder:
         if lookup := self._lookups.pop(frame.block_offset, None):
             # The source omits nothing if it has not waited for the answer.
             basis_block = None if lookup.cancel() or not frame.omitted_spans else lookup.result()
-        return asyncio.get_running_loop().run_in_executor(
-            self._decoding_executor, codec.restore_block, frame, basis_block
-        )
+        return asyncio.create_task(self._restore_block(frame, basis_block))
+
+    async def _restore_block(self, delta: Delta, basis_block: BasisBlock | None) -> Buffer:
+        block = basis_block or BasisBlock(self._workers.memory.allocate_buffer(delta.block_size), {})
+        verified_spans = codec.merge_spans(block.verified_pages.values())
+        await self._workers.run_job(codec.restore_block, delta, block.content, verified_spans)
+        return block.content
 
     async def _answer_offer(self, offer: Offer) -> BasisBlock:
         block = await self._basis.read_block(offer)

@@ -1,24 +1,25 @@
-"""The source's pipeline: it reads blocks from the donor, encodes them in threads, and keeps their order."""
+"""The source's pipeline: it reads blocks from the donor, encodes them in jobs, and keeps their order."""
 
 import asyncio
 import os
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from time import monotonic
 from typing import Protocol
 
 from ackctl.engines.clone_stream import StreamParser
-from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
+from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.relay import codec
-from ackctl.relay.codec import PAGE_SIZE, Extent, ExtentFinder, Span
+from ackctl.relay.blocks import Block, BlockCutter
+from ackctl.relay.codec import PAGE_SIZE, Extent, Span
 from ackctl.relay.offers import OfferTracker
 from ackctl.relay.pacing import TokenBucket
+from ackctl.relay.worker_pool import WorkerPool
 
-THREAD_COUNT = 4
 MAX_BLOCK_SIZE = 1024**2
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
-COMPRESSION_WINDOW = 2 * THREAD_COUNT
+SPARE_BLOCK_COUNT = 6
+"""Without offers, the source holds this many more blocks than its workers need."""
 DELTA_WINDOW = 48
 """Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
 MAX_DATA_RATE_FACTOR = 16
@@ -55,14 +56,18 @@ class Backoff:
 
 
 class StreamEncoder:
-    def __init__(self, sink: FrameSink, offers: OfferTracker, parser: StreamParser) -> None:
+    def __init__(
+        self, sink: FrameSink, offers: OfferTracker, parser: StreamParser, workers: WorkerPool
+    ) -> None:
         self.data_offset = 0
         """The bytes of the donor's stream whose frames the sink has."""
         self._sink = sink
         self._offers = offers
-        self._finder = ExtentFinder(parser)
+        self._cutter = BlockCutter(parser, workers.memory)
         self._key = os.urandom(codec.KEY_SIZE)
-        self._executor = ThreadPoolExecutor(THREAD_COUNT)
+        self._workers = workers
+        self._read_offset = self._block_count = 0
+        """`_block_count` blocks lie between `data_offset` and `_read_offset`."""
         self._compression_backoff, self._offer_backoff = Backoff(), Backoff()
         self._has_appended = asyncio.Event()
 
@@ -72,37 +77,40 @@ class StreamEncoder:
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._append_frames(frames))
 
-            def submit_block(block: Buffer, offset: int) -> None:
-                extents = self._finder.find_extents(block)
-                encoding = self._encode_block(block, offset, extents)
-                frames.put_nowait((len(block), task_group.create_task(encoding)))
+            def submit_block(block: Block) -> None:
+                if size := len(block.content):
+                    encoding = self._encode_block(block.content, self._read_offset, block.extents)
+                    frames.put_nowait((size, task_group.create_task(encoding)))
+                    self._read_offset += size
+                    self._block_count += 1
 
             try:
                 await self._read_blocks(donor, submit_block)
             except OSError as error:
                 return error
             finally:
+                submit_block(self._cutter.cut_block(b""))
                 frames.put_nowait(None)
         return ConnectionResetError("the donor closed it")
 
-    async def _read_blocks(self, donor: ThreadedSocket, submit_block: Callable[[Buffer, int], None]) -> None:
-        offset, bucket = 0, TokenBucket()
+    async def _read_blocks(self, donor: ThreadedSocket, submit_block: Callable[[Block], None]) -> None:
+        bucket = TokenBucket()
         while True:
             max_rate = self._sink.get_max_rate()
             block_size = max(PAGE_SIZE, min(int(max_rate * BLOCK_DURATION), MAX_BLOCK_SIZE))
-            window = DELTA_WINDOW if self._offers.is_delta_possible else COMPRESSION_WINDOW
+            job_window = self._workers.get_job_capacity() + SPARE_BLOCK_COUNT
+            window = DELTA_WINDOW if self._offers.is_delta_possible else job_window
             # In a delta, reading ahead lowered the rate (journal/decisions/copy-rate.md).
             reads_ahead = not self._offers.is_delta_possible
             data_rate = MAX_DATA_RATE_FACTOR * max_rate
-            if offset - self.data_offset >= window * block_size:
+            if self._block_count >= window:
                 self._has_appended.clear()
                 await self._has_appended.wait()
             elif bucket.refill_tokens(data_rate, data_rate * READ_BURST_DURATION, monotonic()) < 0:
                 await asyncio.sleep(READ_BURST_DURATION / 10)
-            elif block := await donor.read_block(block_size, reads_ahead=reads_ahead):
-                submit_block(block, offset)
-                offset += len(block)
-                bucket.token_count -= len(block)
+            elif data := await donor.read_block(block_size, reads_ahead=reads_ahead):
+                submit_block(self._cutter.cut_block(data))
+                bucket.token_count -= len(data)
             else:
                 return
 
@@ -112,25 +120,33 @@ class StreamEncoder:
             await self._sink.wait_for_capacity()
             self._sink.append_frame(frame)
             self.data_offset += block_size
+            self._block_count -= 1
             self._has_appended.set()
 
-    async def _encode_block(self, block: Buffer, offset: int, extents: list[Extent]) -> bytes:
+    async def _encode_block(self, block: memoryview, offset: int, extents: list[Extent]) -> bytes:
         omitted_spans: list[Span] = []
         if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
             omitted_spans = await self._offer_block(block, offset, extents)
             self._offer_backoff.add_result(bool(omitted_spans))
         may_compress = self._compression_backoff.begin_attempt()
-        delta = await asyncio.get_running_loop().run_in_executor(
-            self._executor, codec.create_delta, block, offset, omitted_spans, may_compress
+        frame, is_compressed = await self._workers.run_job(
+            _create_frame, block, offset, omitted_spans, may_compress
         )
-        if may_compress and (delta.is_compressed or len(delta.payload) >= PAGE_SIZE):
-            self._compression_backoff.add_result(delta.is_compressed)
-        return codec.encode_frame(delta)
+        if may_compress and (is_compressed or len(frame) >= PAGE_SIZE):
+            self._compression_backoff.add_result(is_compressed)
+        return frame
 
-    async def _offer_block(self, block: Buffer, offset: int, extents: list[Extent]) -> list[Span]:
+    async def _offer_block(self, block: memoryview, offset: int, extents: list[Extent]) -> list[Span]:
         """Return what every member holds. An offer is small, so it passes the frames that wait."""
-        # Hashing releases the GIL for every page, so it stays in the thread that runs TLS.
-        offer = codec.create_offer(block, offset, extents, self._key)
+        offer = await self._workers.run_job(codec.create_offer, block, offset, extents, self._key)
         self._sink.append_frame(codec.encode_frame(offer))
         indexes, pages = await self._offers.add_offer(offset), codec.list_pages(extents)
         return codec.merge_spans(pages[index] for index in indexes)
+
+
+def _create_frame(
+    block: memoryview, offset: int, omitted_spans: list[Span], may_compress: bool
+) -> tuple[bytes, bool]:
+    """Return the encoded `Delta`, and whether it is compressed."""
+    delta = codec.create_delta(block, offset, omitted_spans, may_compress)
+    return codec.encode_frame(delta), delta.is_compressed

@@ -46,6 +46,8 @@ def _run_child(
     run_relay: RunRelay, directory: int, pid_file: int, log_file: int, *listeners: int
 ) -> NoReturn:
     try:
+        # A relay reaps its workers itself, so that it never signals a reused PID.
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         for stream in (1, 2):
             os.dup2(log_file, stream)
         os.fchdir(directory)

@@ -5,7 +5,7 @@ import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable
-from time import monotonic, process_time
+from time import monotonic
 
 import msgspec
 
@@ -33,13 +33,15 @@ from ackctl.relay.messages import (
 from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, TokenBucket
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
+from ackctl.relay.worker_pool import WorkerPool
 from ackctl.transport.addresses import parse_address
 
 MIN_REPORT_INTERVAL = 0.005
 MAX_REPORT_INTERVAL = 0.2
 REPORT_SIZE = 2 * 1024**2
 """A member reports early when it has a request or an answer, or has consumed this many bytes."""
-MAX_QUEUED_BLOCK_COUNT = 4
+MAX_QUEUED_BLOCK_COUNT = 16
+"""Enough for two jobs in each worker."""
 MAX_RETAINED_SIZE = 160 * 1024**2
 """Above the source's largest read-ahead. An upstream also sends to a member that the source has removed."""
 RECONNECT_DELAY = 0.05
@@ -69,8 +71,9 @@ class MemberRelay:
         self._buffer = StreamBuffer()
         self._route = Route(stream_format=None)
         self._routed_at = monotonic()
-        basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths)
-        self._decoder = FrameDecoder(basis, self._queue_answer)
+        self._workers = WorkerPool(lambda: self.get_grant().core_count)
+        basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths, self._workers)
+        self._decoder = FrameDecoder(basis, self._workers, self._queue_answer)
         self._answers: dict[int, frozenset[int]] = {}
         self._needs_report = asyncio.Event()
         self._has_new_route = asyncio.Event()
@@ -85,7 +88,11 @@ class MemberRelay:
         return self._grants.get_grant(monotonic())
 
     def _measure_usage(self) -> Usage:
-        return Usage(data_size=self._data_offset, link_size=self._consumed_offset, cpu_seconds=process_time())
+        return Usage(
+            data_size=self._data_offset,
+            link_size=self._consumed_offset,
+            cpu_seconds=self._workers.get_cpu_seconds(),
+        )
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
         if update.grant:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
-from time import monotonic, process_time
+from time import monotonic
 
 import msgspec
 
@@ -32,6 +32,7 @@ from ackctl.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
 from ackctl.relay.sender import PacedSender
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
+from ackctl.relay.worker_pool import WorkerPool
 
 BUFFER_DURATION = 0.5
 MIN_BUFFER_SIZE = 8 * 1024**2
@@ -64,7 +65,8 @@ class SourceRelay:
         self._share = self._member_share = 1.0
         self._grants = GrantHolder(monotonic())
         self._offers = OfferTracker(settings.answer_timeout)
-        self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream())
+        self._workers = WorkerPool(lambda: self.get_grant().core_count)
+        self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream(), self._workers)
         self._stream_format: StreamFormat | None = None
         self._max_end_offset = self._sent_offset = 0
         self._has_capacity_changed, self._has_donor = asyncio.Event(), asyncio.Event()
@@ -83,7 +85,7 @@ class SourceRelay:
         return Usage(
             data_size=self._encoder.data_offset,
             link_size=self._buffer.end_offset,
-            cpu_seconds=process_time(),
+            cpu_seconds=self._workers.get_cpu_seconds(),
             link_wait_seconds=self._link_stopwatch.get_seconds(),
         )
 
