@@ -53,3 +53,18 @@ def test_start_that_computes_for_a_day_is_stalled_unless_it_does_io(monkeypatch,
         sample = ActivitySample(position=meter.read_position(1), detail="start")
         states.add(tracker.add_samples({ActivityKind.START: sample}, seconds)[ActivityKind.START].state)
     assert (ActivityState.STALLED in states) == is_stalled
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_start_continues_briefly_between_two_runs_and_before_the_first_status(has_failed):
+    samples = iter([ActivitySample(position=1, detail="start"), None, None])
+    engine = SimpleNamespace(
+        read_start_sample=lambda: next(samples), get_process_state=lambda: ProcessState.EXITED
+    )
+    running, tracker = PlannedCluster().get_observations()["db-2"], StartTracker()
+    observation = replace(running, state=InstanceState.DOWN, provisioning_phase=ProvisioningPhase.READY)
+    assert tracker.annotate_observation(observation, engine, 0.0).activities
+    if has_failed:
+        tracker.record_startup_exit("test")
+    assert bool(tracker.annotate_observation(observation, engine, 3.0).activities) != has_failed
+    assert not tracker.annotate_observation(observation, engine, 30.0).activities

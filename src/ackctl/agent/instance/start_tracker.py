@@ -10,6 +10,12 @@ from ackctl.protocol.observation import InstanceState, Observation
 
 MAX_STARTUP_EXIT_COUNT = 3
 """After this many consecutive exits before a first answer, the progress of the next start proves nothing."""
+MAX_START_GAP = 10.0
+"""Seconds. The engine has no sample between two runs of one start, nor just before its first status."""
+
+
+def _is_start_pending(observation: Observation, engine: Engine) -> bool:
+    return observation.error is None or engine.get_process_state() is ProcessState.RUNNING
 
 
 def _create_setup_sample(observation: Observation, engine: Engine) -> ActivitySample | None:
@@ -17,8 +23,7 @@ def _create_setup_sample(observation: Observation, engine: Engine) -> ActivitySa
     is_new = observation.provisioning_phase in (ProvisioningPhase.RECOVERING, ProvisioningPhase.CATCHING_UP)
     if not (is_new and observation.state is InstanceState.DOWN):
         return None
-    is_pending = observation.error is None or engine.get_process_state() is ProcessState.RUNNING
-    return ActivitySample(detail="start") if is_pending else None
+    return ActivitySample(detail="start") if _is_start_pending(observation, engine) else None
 
 
 class StartTracker:
@@ -26,6 +31,8 @@ class StartTracker:
         self._activity_tracker = ActivityTracker()
         self._exit_count = 0
         self.exit_error: str | None = None
+        self._last_sample: tuple[ActivitySample, float] | None = None
+        """The engine's last sample of the current start, and its time."""
 
     def record_startup_exit(self, logged_error: str) -> None:
         self._exit_count += 1
@@ -34,12 +41,28 @@ class StartTracker:
     def annotate_observation(self, observation: Observation, engine: Engine, now: float) -> Observation:
         if observation.state is InstanceState.RUNNING:
             self._exit_count, self.exit_error = 0, None
-        sample = self._read_sample(observation.state, engine) or _create_setup_sample(observation, engine)
+        sample = self._read_sample(observation.state, engine)
+        if observation.state is not InstanceState.DOWN or self.exit_error or (sample and sample.error):
+            self._last_sample = None
+        elif sample:
+            self._last_sample = sample, now
+        sample = (
+            sample
+            or _create_setup_sample(observation, engine)
+            or self._repeat_sample(observation, engine, now)
+        )
         activities = self._activity_tracker.add_samples({ActivityKind.START: sample} if sample else {}, now)
         if sample is None:
             return observation
         # The agent's failure to connect to such a process is no error.
         return replace(observation, activities=activities, error=sample.error or self.exit_error)
+
+    def _repeat_sample(self, observation: Observation, engine: Engine, now: float) -> ActivitySample | None:
+        """A failover that awaits this copy would take one report without an activity for a failed start."""
+        if self._last_sample is None or not _is_start_pending(observation, engine):
+            return None
+        sample, sampled_at = self._last_sample
+        return sample if now - sampled_at < MAX_START_GAP else None
 
     def _read_sample(self, state: InstanceState, engine: Engine) -> ActivitySample | None:
         if state is InstanceState.DOWN:
