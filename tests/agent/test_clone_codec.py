@@ -63,6 +63,9 @@ class Link:
     def get_max_rate(self):
         return self._max_rate
 
+    def is_link_full(self):
+        return False
+
     async def wait_for_capacity(self):
         pass
 

@@ -10,17 +10,32 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
-from ackctl.engines.threaded_socket import ThreadedSocket
+from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
 
 SendBytes = Callable[[bytes], Awaitable[None]]
+SplitBlocks = Callable[[Buffer, int], Buffer]
+
+
+class PageFile(Struct, frozen=True, array_like=True, gc=False):
+    """A file of InnoDB in one stage of a clone."""
+
+    stage: int
+    index: int
+    space_id: int
+    flags: int
 
 
 class StreamRange(NamedTuple):
-    """The next `size` bytes of the stream. With a `path`, they are that file's content from `offset` on."""
+    """The next `size` bytes of the stream. With `path` or `page_file`, a file's content from `offset`."""
 
     size: int
     path: str | None = None
+    """Only for content that a basis can hold."""
     offset: int = 0
+    page_file: PageFile | None = None
+
+    def has_file(self) -> bool:
+        return bool(self.path or self.page_file)
 
 
 StreamParser = Generator[int | StreamRange, bytes, None]
@@ -79,6 +94,10 @@ class RecipientPort(Protocol):
 class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
     """What the relay beside an instance needs to know of it."""
 
+    has_keyring: bool = False
+    check_result_path: str = ""
+    """Where a recipient's relay saves the result of its page check."""
+
     async def connect_to_donor(self, address: str) -> DonorConnection:
         raise NotImplementedError
 
@@ -93,6 +112,10 @@ class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
     def list_basis_paths(self, path: str) -> list[str]:
         """Return where a partial or a complete data directory holds the donor's file `path`."""
         raise NotImplementedError
+
+    def create_block_splitter(self) -> SplitBlocks:
+        """Return the function that bounds the recipient's writes of consecutive blocks by a chunk size."""
+        return lambda data, chunk_size: data
 
     def create_network_sender(self, writer: asyncio.StreamWriter) -> SendBytes:
         """Return the function that sends to another host over the instance's link."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ackctl.engines.clone_stream import StreamParser
 from ackctl.engines.threaded_socket import Buffer
 from ackctl.relay.codec import PAGE_SIZE, Extent, ExtentFinder
+from ackctl.relay.page_codec import get_tablespace
 from ackctl.relay.shared_memory import SharedMemory
 
 
@@ -29,14 +30,15 @@ class BlockCutter:
         if prefix and extents:
             first, *rest = extents
             extents = [
-                Extent(0, len(prefix) + first.size, first.path, first.offset - len(prefix)),
+                replace(first, start=0, size=len(prefix) + first.size, offset=first.offset - len(prefix)),
                 *(replace(extent, start=len(prefix) + extent.start) for extent in rest),
             ]
         content = self._memory.allocate_buffer(end := len(prefix) + len(data))
         content[: len(prefix)], content[len(prefix) :] = prefix, data
         if extents and extents[-1].start + extents[-1].size == end and self._finder.is_within_range():
             last = extents.pop()
-            end -= min(last.size, (last.offset + last.size) % PAGE_SIZE)
+            page_size = max(PAGE_SIZE, get_tablespace(last.page_file).page_size if last.page_file else 0)
+            end -= min(last.size, (last.offset + last.size) % page_size)
             if end > last.start:
                 extents.append(replace(last, size=end - last.start))
         self._partial_page = bytes(content[end:])

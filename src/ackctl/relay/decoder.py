@@ -1,21 +1,31 @@
 """A member's pipeline: it answers offers, and restores the donor's blocks in jobs and in order."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
+from pathlib import Path
 
+from ackctl.engines.mysql.cloning.stream_check import StreamCheck
 from ackctl.engines.threaded_socket import Buffer
 from ackctl.relay import codec
 from ackctl.relay.basis import BasisReader
 from ackctl.relay.codec import BasisBlock, Delta, Offer
+from ackctl.relay.page_codec import decode_block
 from ackctl.relay.worker_pool import WorkerPool
 
 
 class FrameDecoder:
     def __init__(
-        self, basis: BasisReader, workers: WorkerPool, send_answer: Callable[[int, frozenset[int]], None]
+        self,
+        basis: BasisReader,
+        workers: WorkerPool,
+        send_answer: Callable[[int, frozenset[int]], None],
+        check_result_path: str = "",
     ) -> None:
         """`send_answer` gets a block's offset and the indexes of its verified pages."""
         self._basis = basis
+        self._check, self._check_result_path = StreamCheck(), Path(check_result_path)
+        self._last_block: asyncio.Task[Buffer] | None = None
         self._send_answer = send_answer
         self._workers = workers
         self._lookups: dict[int, asyncio.Task[BasisBlock]] = {}
@@ -30,12 +40,24 @@ class FrameDecoder:
         if lookup := self._lookups.pop(frame.block_offset, None):
             # The source omits nothing if it has not waited for the answer.
             basis_block = None if lookup.cancel() or not frame.omitted_spans else lookup.result()
-        return asyncio.create_task(self._restore_block(frame, basis_block))
+        self._last_block = asyncio.create_task(self._restore_block(frame, basis_block, self._last_block))
+        return self._last_block
 
-    async def _restore_block(self, delta: Delta, basis_block: BasisBlock | None) -> Buffer:
+    async def _restore_block(
+        self, delta: Delta, basis_block: BasisBlock | None, previous_block: asyncio.Task[Buffer] | None
+    ) -> Buffer:
         block = basis_block or BasisBlock(self._workers.memory.allocate_buffer(delta.block_size), {})
         verified_spans = codec.merge_spans(block.verified_pages.values())
-        await self._workers.run_job(codec.restore_block, delta, block.content, verified_spans)
+        check = await self._workers.run_job(decode_block, delta, block.content, verified_spans)
+        if previous_block:
+            await previous_block
+        self._check.merge_check(check)
+        if check.checkpoint_lsn is not None:
+            # Without the result, the recipient reads all of its files.
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(
+                    self._check.save_result, self._check_result_path, check.checkpoint_lsn
+                )
         return block.content
 
     async def _answer_offer(self, offer: Offer) -> BasisBlock:

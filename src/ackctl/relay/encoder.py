@@ -1,23 +1,32 @@
 """The source's pipeline: it reads blocks from the donor, encodes them in jobs, and keeps their order."""
 
 import asyncio
+import math
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from time import monotonic
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from ackctl.engines.clone_stream import StreamParser
+from ackctl.engines.mysql.formats.key_record import TablespaceKey
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.relay import codec
 from ackctl.relay.blocks import Block, BlockCutter
 from ackctl.relay.codec import PAGE_SIZE, Extent, Span
 from ackctl.relay.offers import OfferTracker
 from ackctl.relay.pacing import TokenBucket
+from ackctl.relay.page_codec import Method, encode_block
 from ackctl.relay.worker_pool import WorkerPool
 
 MAX_BLOCK_SIZE = 1024**2
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
+MAX_BLOCK_SIZE_FACTOR = 4
+"""Blocks of pages are larger by their compression ratio, up to this. The planes need many records."""
+LINK_LIMIT_DURATION = 0.25
+"""The link limits the rate if a frame has waited for it within this many seconds."""
 SPARE_BLOCK_COUNT = 6
 """Without offers, the source holds this many more blocks than its workers need."""
 DELTA_WINDOW = 48
@@ -34,6 +43,9 @@ class FrameSink(Protocol):
         """Return the bytes per second that the cap and commit latency permit on the link."""
 
     def append_frame(self, frame: bytes) -> None: ...
+
+    def is_link_full(self) -> bool:
+        """Return whether another frame would wait for the link, and not for a slow member."""
 
     async def wait_for_capacity(self) -> None:
         """Return when the link needs another frame, and the chain can buffer it."""
@@ -61,7 +73,11 @@ class StreamEncoder:
     ) -> None:
         self.data_offset = 0
         """The bytes of the donor's stream whose frames the sink has."""
+        self.keys: Mapping[int, TablespaceKey] | None = None
+        """By space ID. None unless every member knows `StreamFormat.PAGES`."""
         self._sink = sink
+        self._link_limited_until = -math.inf
+        self._block_size_factor = 1.0
         self._offers = offers
         self._cutter = BlockCutter(parser, workers.memory)
         self._key = os.urandom(codec.KEY_SIZE)
@@ -97,7 +113,8 @@ class StreamEncoder:
         bucket = TokenBucket()
         while True:
             max_rate = self._sink.get_max_rate()
-            block_size = max(PAGE_SIZE, min(int(max_rate * BLOCK_DURATION), MAX_BLOCK_SIZE))
+            block_size = int(max_rate * BLOCK_DURATION * self._block_size_factor)
+            block_size = max(PAGE_SIZE, min(block_size, MAX_BLOCK_SIZE))
             job_window = self._workers.get_job_capacity() + SPARE_BLOCK_COUNT
             window = DELTA_WINDOW if self._offers.is_delta_possible else job_window
             # In a delta, reading ahead lowered the rate (journal/decisions/copy-rate.md).
@@ -117,7 +134,10 @@ class StreamEncoder:
     async def _append_frames(self, frames: asyncio.Queue[tuple[int, Awaitable[bytes]] | None]) -> None:
         while item := await frames.get():
             block_size, frame = item[0], await item[1]
+            is_link_full = self._sink.is_link_full()
             await self._sink.wait_for_capacity()
+            if is_link_full:
+                self._link_limited_until = monotonic() + LINK_LIMIT_DURATION
             self._sink.append_frame(frame)
             self.data_offset += block_size
             self._block_count -= 1
@@ -125,16 +145,32 @@ class StreamEncoder:
 
     async def _encode_block(self, block: memoryview, offset: int, extents: list[Extent]) -> bytes:
         omitted_spans: list[Span] = []
-        if extents and self._offers.is_delta_possible and self._offer_backoff.begin_attempt():
-            omitted_spans = await self._offer_block(block, offset, extents)
-            self._offer_backoff.add_result(bool(omitted_spans))
-        may_compress = self._compression_backoff.begin_attempt()
-        frame, is_compressed = await self._workers.run_job(
-            _create_frame, block, offset, omitted_spans, may_compress
+        if self._offers.is_delta_possible:
+            offered = [replace(extent, page_file=None) for extent in extents if extent.path]
+            if offered and self._offer_backoff.begin_attempt():
+                omitted_spans = await self._offer_block(block, offset, offered)
+                self._offer_backoff.add_result(bool(omitted_spans))
+        extents = [] if self.keys is None else [extent for extent in extents if extent.page_file]
+        space_ids = {extent.page_file.space_id for extent in extents if extent.page_file}
+        keys = {
+            space_id: self.keys[space_id] for space_id in space_ids if self.keys and space_id in self.keys
+        }
+        method = self._choose_method()
+        frame = await self._workers.run_job(
+            _create_frame, block, offset, omitted_spans, extents, keys, method
         )
-        if may_compress and (is_compressed or len(frame) >= PAGE_SIZE):
+        ratio = (len(block) - sum(end - start for start, end in omitted_spans)) / len(frame)
+        is_compressed = ratio >= codec.MIN_COMPRESSION_RATIO
+        if method is not Method.RAW and (is_compressed or len(frame) >= PAGE_SIZE):
             self._compression_backoff.add_result(is_compressed)
+        self._block_size_factor = max(1, min(ratio, MAX_BLOCK_SIZE_FACTOR)) if extents else 1
         return frame
+
+    def _choose_method(self) -> Method:
+        if not self._compression_backoff.begin_attempt():
+            return Method.RAW
+        is_link_limited = monotonic() < self._link_limited_until
+        return Method.PLANES if is_link_limited and self._workers.get_idle_core_count() else Method.ZSTD
 
     async def _offer_block(self, block: memoryview, offset: int, extents: list[Extent]) -> list[Span]:
         """Return what every member holds. An offer is small, so it passes the frames that wait."""
@@ -145,8 +181,11 @@ class StreamEncoder:
 
 
 def _create_frame(
-    block: memoryview, offset: int, omitted_spans: list[Span], may_compress: bool
-) -> tuple[bytes, bool]:
-    """Return the encoded `Delta`, and whether it is compressed."""
-    delta = codec.create_delta(block, offset, omitted_spans, may_compress)
-    return codec.encode_frame(delta), delta.is_compressed
+    block: memoryview,
+    offset: int,
+    omitted_spans: list[Span],
+    extents: list[Extent],
+    keys: Mapping[int, TablespaceKey],
+    method: Method,
+) -> bytes:
+    return codec.encode_frame(encode_block(block, offset, omitted_spans, extents, keys, method))

@@ -73,7 +73,9 @@ class MemberRelay:
         self._routed_at = monotonic()
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
         basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths, self._workers)
-        self._decoder = FrameDecoder(basis, self._workers, self._queue_answer)
+        self._decoder = FrameDecoder(
+            basis, self._workers, self._queue_answer, settings.endpoint.check_result_path
+        )
         self._answers: dict[int, frozenset[int]] = {}
         self._needs_report = asyncio.Event()
         self._has_new_route = asyncio.Event()
@@ -197,7 +199,7 @@ class MemberRelay:
             share=self._share,
             requests=self._requests,
             is_leaving=self._is_leaving,
-            max_stream_format=StreamFormat.FRAMES,
+            max_stream_format=max(StreamFormat),
             has_basis=bool(self._settings.basis_directories),
             answers=dict(self._answers),
         )

@@ -32,6 +32,8 @@ class StreamFormat(IntEnum):
     """Members report their newest, and the source selects one that all of them know."""
 
     FRAMES = 2
+    PAGES = 3
+    """A `Delta` can have batches of pages."""
 
 
 class RelayLimits(Struct, frozen=True, kw_only=True):
@@ -82,6 +84,8 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     max_rate: int = 1
     rate_limit: float = 0.0
     error: str | None = None
+    key_error: str | None = None
+    """Why the source has no keys, and so sends encrypted pages as they are."""
     is_source_silent: bool = False
     """The source has answered no report of this member for `CONNECTION_TIMEOUT`."""
     usage: Usage = Usage()

@@ -9,6 +9,7 @@ from time import monotonic
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
+from ackctl.engines.mysql.cloning.tablespace_keys import fetch_tablespace_keys
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
 from ackctl.relay.chain import Chain
@@ -73,6 +74,7 @@ class SourceRelay:
         self._started_at = self._reported_at = monotonic()
         self._donor: DonorConnection | None = None
         self._end_cause: str | None = None
+        self._key_error: str | None = None
         self._sender: PacedSender | None = None
         self._is_superseded = asyncio.Event()
         self._sender_lock = asyncio.Lock()
@@ -101,6 +103,7 @@ class SourceRelay:
         return RelayStatus(
             offset=self._encoder.data_offset,
             link_bytes=self._buffer.end_offset,
+            key_error=self._key_error,
             max_rate=self._limits.max_rate,
             rate_limit=self._get_rate_limit(),
             usage=self._measure_usage(),
@@ -131,11 +134,12 @@ class SourceRelay:
         if not self._end_cause:
             self._buffer.append_chunk(frame)
 
+    def is_link_full(self) -> bool:
+        max_unsent_size = max(MAX_CHUNK_SIZE, self.get_max_rate() * UNSENT_DURATION)
+        return self._sent_offset + max_unsent_size <= self._buffer.end_offset < self._max_end_offset
+
     async def wait_for_capacity(self) -> None:
-        while self._end_cause or self._buffer.end_offset >= min(
-            self._max_end_offset,
-            self._sent_offset + max(MAX_CHUNK_SIZE, self.get_max_rate() * UNSENT_DURATION),
-        ):
+        while self._end_cause or self._buffer.end_offset >= self._max_end_offset or self.is_link_full():
             self._has_capacity_changed.clear()
             await self._has_capacity_changed.wait()
 
@@ -180,8 +184,7 @@ class SourceRelay:
                 continue
             try:
                 if self._donor is None:
-                    formats = (member.report.max_stream_format for member in self._chain.members.values())
-                    self._stream_format = StreamFormat(min([StreamFormat.FRAMES, *formats]))
+                    await self._select_format()
                     self._donor = await self._settings.endpoint.connect_to_donor(
                         self._settings.source_address
                     )
@@ -189,6 +192,19 @@ class SourceRelay:
                 await self._donor.send_request(request)
             except (*CONNECTION_ERRORS, CloneStreamError) as error:
                 self._end_stream(error)
+
+    async def _select_format(self) -> None:
+        formats = (member.report.max_stream_format for member in self._chain.members.values())
+        self._stream_format = StreamFormat(min([max(StreamFormat), *formats]))
+        if self._stream_format < StreamFormat.PAGES:
+            return
+        self._encoder.keys, endpoint = {}, self._settings.endpoint
+        if endpoint.has_keyring:
+            try:
+                async with asyncio.timeout(self._limits.stall_timeout / 2):
+                    self._encoder.keys = await fetch_tablespace_keys(endpoint, self._settings.source_address)
+            except (*CONNECTION_ERRORS, CloneStreamError) as error:
+                self._key_error = str(error) or type(error).__name__
 
     def _get_orphan_timeout(self) -> float:
         """Return the time without a report after which the planner has given up on a stalled clone."""

@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
+from ackctl.engines.mysql.cloning import stream_check
 from ackctl.engines.mysql.cloning.clone_stream import MAX_NETWORK_TIMEOUT, MysqlCloneEndpoint
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.credentials import CLONE_USER, derive_password
@@ -34,13 +35,15 @@ _BLOCKERS_BY_STAGE = {
 """What follows the last byte of a stage."""
 
 
-def create_endpoint(context: InstanceContext) -> MysqlCloneEndpoint:
+def create_endpoint(context: InstanceContext, *, has_keyring: bool = False) -> MysqlCloneEndpoint:
     options, directory = files.get_user_options(context), context.runtime_directory.absolute()
 
     def resolve_path(path: str | Path) -> str:
         return str(context.data_directory.absolute() / path)
 
     return MysqlCloneEndpoint(
+        has_keyring=has_keyring or context.keyring_path.exists(),
+        check_result_path=str(directory / stream_check.RESULT_NAME),
         user=CLONE_USER,
         password=derive_password(context, CLONE_USER),
         authority_path=resolve_path(files.get_authority_path(context)),

@@ -12,11 +12,13 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
+from typing import NamedTuple
 
 from ackctl.engines.clone_stream import (
     CloneEndpoint,
     CloneStreamError,
     DonorConnection,
+    PageFile,
     RecipientPort,
     StreamParser,
     StreamRange,
@@ -35,6 +37,12 @@ from ackctl.engines.threaded_socket import ThreadedSocket
 MAX_NETWORK_TIMEOUT = 2_000_000
 """Seconds. The planner decides when a clone has stalled. MySQL converts this to milliseconds in 31 bits."""
 EXIT_TIMEOUT = 0.5
+KILL_TIMEOUT = 10.0
+KILL_INTERVAL = 0.01
+FILE_STAGE, PAGE_STAGE, REDO_STAGE = 2, 3, 4
+"""The later two send pages and redo that were written during the clone, which no basis holds."""
+UNKNOWN_FILE = PageFile(0, 0, 0, 0)
+"""Stands for a file that the stream has not described."""
 
 _COM_QUERY, _COM_CLONE = b"\x03", b"\x20"
 _INIT, _EXECUTE, _ACK, _EXIT = b"\1", b"\4", b"\5", b"\6"
@@ -45,13 +53,17 @@ _DESCRIPTOR, _DATA = b"\2", b"\3"
 _MAX_PAYLOAD_SIZE = 2**24 - 1
 """A payload of this size continues in the next packet."""
 
-_FILE_DESCRIPTOR = struct.Struct(">10xII30xI8xI")
-"""InnoDB's descriptor type, stage, file index, and the size of the zero-terminated name that follows."""
+_FILE_DESCRIPTOR = struct.Struct(">10xII16xI6xII8xI")
+"""InnoDB's descriptor type, stage, flags, space ID, file index, and the size of the name that follows."""
 _DATA_DESCRIPTOR = struct.Struct(">10xII12xI4xQ")
 """InnoDB's descriptor type, stage, file index, and the offset of the next data packet."""
 _FILE_TYPE, _DATA_TYPE = 4, 5
-_FILE_COPY_STAGE = 2
-"""The later stages send pages and redo that were written during the clone, which no basis holds."""
+
+
+class _File(NamedTuple):
+    path: str
+    space_id: int
+    flags: int
 
 
 class MysqlDonorConnection:
@@ -67,23 +79,26 @@ class MysqlDonorConnection:
             raise CloneStreamError(f"the donor refused an ACK: {reply[5:].decode(errors='replace')}")
 
     async def close(self) -> None:
-        """A session that only loses its connection archives redo and blocks DDL for 30 more minutes."""
+        """Return when the donor's session has ended, so that the donor accepts another clone.
+
+        A session that only loses its connection archives redo and blocks DDL for 30 more minutes.
+        """
         with contextlib.suppress(OSError, CloneStreamError):
             await self._ack_connection.run_command(_EXIT)
-            if not await self._exit_clone():
-                # This connection reaches the same server process, so the thread ID cannot have been reused.
-                statement = b"KILL %d" % self._data_connection.thread_id
-                await self._ack_connection.run_command(_COM_QUERY + statement)
+            await self._exit_clone()
+            # This connection reaches the same server process, so the thread ID cannot have been reused.
+            statement = b"KILL %d" % self._data_connection.thread_id
+            async with asyncio.timeout(KILL_TIMEOUT):
+                while await self._ack_connection.run_command(_COM_QUERY + statement):
+                    await asyncio.sleep(KILL_INTERVAL)
         self._data_connection.socket.close()
         self._ack_connection.socket.close()
 
-    async def _exit_clone(self) -> bool:
-        expected = encode_packet(_COMPLETE)
+    async def _exit_clone(self) -> None:
         with contextlib.suppress(OSError):
             self._data_connection.send_packet(_EXIT)
             async with asyncio.timeout(EXIT_TIMEOUT):
-                return await self.socket.read_exactly(len(expected)) == expected
-        return False
+                await self.socket.read_exactly(len(encode_packet(_COMPLETE)))
 
 
 class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
@@ -112,17 +127,18 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         return MysqlDonorConnection(await open_connection(), await open_connection())
 
     def parse_stream(self) -> StreamParser:
-        paths: dict[int, str] = {}
-        path, offset, size = None, 0, 0
+        files: dict[int, _File] = {}
+        location, size = StreamRange(0), 0
         while True:
             is_continuation = size == _MAX_PAYLOAD_SIZE
             size = int.from_bytes((yield HEADER_SIZE)[:3], "little")
             kind = b"" if is_continuation or not size else (yield 1)
             if kind == _DESCRIPTOR:
-                path, offset = _parse_descriptor((yield size - 1), paths)
+                location = _parse_descriptor((yield size - 1), files)
             elif kind == _DATA or is_continuation:
-                yield StreamRange(size - len(kind), path, offset)
-                offset += size - len(kind)
+                _, path, offset, page_file = location
+                yield StreamRange(size - len(kind), path, offset, page_file)
+                location = StreamRange(0, path, offset + size - len(kind), page_file)
             else:
                 yield StreamRange(size - len(kind))
 
@@ -170,17 +186,21 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         await accept_connections(listener, authenticate_client)
 
 
-def _parse_descriptor(descriptor: bytes, paths: dict[int, str]) -> tuple[str | None, int]:
-    """Add a file's name to `paths`, or return the path and the offset of the next data packet."""
+def _parse_descriptor(descriptor: bytes, files: dict[int, _File]) -> StreamRange:
+    """Add a file to `files`, or return the location of the next data packet."""
     with contextlib.suppress(struct.error):
-        kind, stage, file_index, offset = _DATA_DESCRIPTOR.unpack_from(descriptor)
-        if (kind, stage) == (_DATA_TYPE, _FILE_COPY_STAGE):
-            return paths.get(file_index), offset
-        if (kind, stage) == (_FILE_TYPE, _FILE_COPY_STAGE):
-            *_, file_index, name_size = _FILE_DESCRIPTOR.unpack_from(descriptor)
+        kind, stage, index, offset = _DATA_DESCRIPTOR.unpack_from(descriptor)
+        if (kind, stage) == (_DATA_TYPE, REDO_STAGE):
+            # Only the header of the redo log is of use.
+            return StreamRange(0, None, offset, None if index or offset else PageFile(stage, index, 0, 0))
+        if kind == _DATA_TYPE and (file := files.get(index)):
+            page_file = PageFile(stage, index, file.space_id, file.flags)
+            return StreamRange(0, file.path if stage == FILE_STAGE else None, offset, page_file)
+        if kind == _FILE_TYPE and stage != REDO_STAGE:
+            *_, flags, space_id, index, name_size = _FILE_DESCRIPTOR.unpack_from(descriptor)
             if name := descriptor[_FILE_DESCRIPTOR.size :][:name_size].rstrip(b"\0"):
-                paths[file_index] = os.path.normpath(name.decode(errors="replace"))
-    return None, 0
+                files[index] = _File(os.path.normpath(name.decode(errors="replace")), space_id, flags)
+    return StreamRange(0, page_file=UNKNOWN_FILE)
 
 
 async def _serve_commands(

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ackctl.engines.mysql.formats.pages import (
     INDEX_TYPE,
@@ -77,31 +78,32 @@ class TablespaceCheck:
     """The last change of an index's root. An empty root counts as `_MAX_LSN`."""
 
     def add_pages(self, offset: int, pages: Pages, stage: int = 0) -> None:
-        """Add the result of `decode_pages`, which starts at byte `offset` of the tablespace.
+        """Add consecutive `pages` from byte `offset` of the tablespace."""
+        self.add_numbered_pages(offset // self.tablespace.page_size + np.arange(len(pages)), pages, stage)
+
+    def add_numbered_pages(self, numbers: NDArray[np.int64], pages: Pages, stage: int) -> None:
+        """Add the result of `decode_pages`.
 
         A page of a higher `stage` replaces the same page of a lower one, which may be torn.
         A page that is never added counts as uninitialized.
         """
         tablespace, group_size = self.tablespace, self.tablespace.page_size
-        first_number, headers = offset // tablespace.page_size, parse_headers(pages)
-        numbers = np.arange(first_number, first_number + len(pages))
-        are_mismatched = find_mismatches(tablespace, pages)
+        headers, are_mismatched = parse_headers(pages), find_mismatches(tablespace, pages)
         are_initialized = tablespace.find_initialized(headers, numbers)
         are_encrypted = find_encrypted(pages) & are_initialized
         are_intact = are_initialized & ~are_mismatched & ~are_encrypted
         columns = (np.ones(len(pages), bool), are_intact, are_mismatched, are_encrypted)
-        for group in range(first_number // group_size, -(-(first_number + len(pages)) // group_size)):
-            start = group * group_size - first_number
-            part, shift = slice(max(start, 0), start + group_size), max(-start, 0)
-            self._add_bitmaps(
-                group, stage, _Bitmaps(*(_pack_bits(flags[part]) << shift for flags in columns))
-            )
-            if start >= 0 and are_intact[start]:
-                allocated = _pack_bits(tablespace.find_allocated(pages[start]))
-                free_limit = int.from_bytes(pages[start, _FREE_LIMIT].tobytes())
-                self._add_descriptor(
-                    group, _Descriptor(stage, int(headers["lsn"][start]), allocated, free_limit)
-                )
+        groups, bit_indexes = np.divmod(numbers, group_size)
+        for group in set(groups.tolist()):
+            bits = np.zeros((len(columns), group_size), bool)
+            for row, flags in zip(bits, columns, strict=True):
+                row[bit_indexes[flags & (groups == group)]] = True
+            self._add_bitmaps(group, stage, _Bitmaps(*map(_pack_bits, bits)))
+        for index in np.flatnonzero(are_intact & (bit_indexes == 0)):
+            allocated = _pack_bits(tablespace.find_allocated(pages[index]))
+            free_limit = int.from_bytes(pages[index, _FREE_LIMIT].tobytes())
+            descriptor = _Descriptor(stage, int(headers["lsn"][index]), allocated, free_limit)
+            self._add_descriptor(int(groups[index]), descriptor)
         are_roots = are_intact & np.isin(headers["type"], (INDEX_TYPE, RTREE_TYPE))
         are_roots &= (headers["previous"] == _NO_PAGE) & (headers["next"] == _NO_PAGE)
         if tablespace.space_id == SYSTEM_SPACE_ID:
@@ -118,6 +120,10 @@ class TablespaceCheck:
         for group, descriptor in other._descriptors.items():
             self._add_descriptor(group, descriptor)
         self._root_lsn = max(self._root_lsn, other._root_lsn)
+
+    def get_first_page_lsn(self) -> int:
+        """Call only after a complete verdict."""
+        return self._descriptors[0].lsn
 
     def compute_verdict(self, checkpoint_lsn: int) -> Verdict:
         """`checkpoint_lsn` is where the clone's redo log starts."""

@@ -11,6 +11,7 @@ import struct
 from pathlib import Path
 
 from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection
+from ackctl.engines.mysql.cloning.clone_stream import FILE_STAGE, REDO_STAGE
 from ackctl.engines.mysql.connection.wire import PacketConnection
 from ackctl.engines.mysql.formats.key_record import TablespaceKey, parse_clear_key_record
 from ackctl.engines.mysql.formats.pages import Tablespace
@@ -19,6 +20,8 @@ FETCH_TIMEOUT = 120.0
 START_TIMEOUT = 10.0
 """A server donates one clone at a time, and the recipients of a chain all fetch their keys at once."""
 START_INTERVAL = 0.1
+MAX_REDO_CHUNK_COUNT = 4
+"""A fetch aborts its clone instead of reading more redo than this, which the donor logs as an error."""
 
 _INIT, _REINIT, _EXECUTE, _ACK = 1, 3, 4, 5
 _LOCATORS, _DESCRIPTOR, _DATA, _COMPLETE, _ERROR = b"\1", b"\2", b"\3", b"\x63", b"\x64"
@@ -28,7 +31,7 @@ _DDL_SETTINGS = 0x80000000 | 300
 _EMPTY_LOCATOR = struct.pack(">III22x", _DESCRIPTOR_VERSION, 34, 1)
 _STATE_DESCRIPTOR = struct.Struct(">11xII4xI")
 """InnoDB's descriptor type, the stage and its count of chunks. The last byte is 0 at the end of a stage."""
-_STATE_TYPE, _FILE_STAGE = 3, 2
+_STATE_TYPE = 3
 _ACK_FLAG = b"\2"
 
 
@@ -79,7 +82,7 @@ def _parse_state(packet: bytes) -> tuple[int, int] | None:
 def _create_resume_locator(locator: bytes, chunk_count: int) -> bytes:
     """Append the file stage, one task, no partial chunk, and a bitmap in which every chunk is received."""
     words = [2 ** min(32, chunk_count - first) - 1 for first in range(0, chunk_count, 32)]
-    progress = struct.pack(f">BBII{len(words)}I", _FILE_STAGE, 1, 0, len(words), *words)
+    progress = struct.pack(f">BBII{len(words)}I", FILE_STAGE, 1, 0, len(words), *words)
     return struct.pack(">II", _DESCRIPTOR_VERSION, 32 + len(progress)) + locator[8:32] + progress
 
 
@@ -111,13 +114,15 @@ async def fetch_tablespace_keys(endpoint: CloneEndpoint, address: str) -> dict[i
     keys = {}
     async with contextlib.AsyncExitStack() as cleanup, asyncio.timeout(FETCH_TIMEOUT):
         session = await _open_session(endpoint, address, _INIT, _EMPTY_LOCATOR, cleanup)
-        while not (state := _parse_state(packet := await session.read_packet())) or state[0] != _FILE_STAGE:
+        while not (state := _parse_state(packet := await session.read_packet())) or state[0] != FILE_STAGE:
             if packet == _COMPLETE:
                 raise CloneStreamError(f"the clone from {address} has no file stage")
         session.connection.socket.close()
         locator = _create_resume_locator(session.locator, state[1])
         session = await _open_session(endpoint, address, _REINIT, locator, cleanup)
         while (packet := await session.read_packet()) != _COMPLETE:
+            if (state := _parse_state(packet)) and state[0] == REDO_STAGE and state[1] > MAX_REDO_CHUNK_COUNT:
+                break
             if packet.startswith(_DATA) and not any(packet[5:9]):
                 tablespace = Tablespace.from_first_page(page := packet[1:])
                 if key := parse_clear_key_record(tablespace.get_key_record(page)):

@@ -42,6 +42,7 @@ _COMPRESSION_HEADER = struct.Struct(">26xBB2sHH")
 _ZLIB_ALGORITHM, _LZ4_ALGORITHM = 1, 2
 _TYPE, _ORIGINAL_TYPE = slice(24, 26), slice(28, 30)
 _DATA_OFFSET, _DESCRIPTORS_OFFSET = HEADER.itemsize, 150
+_FIRST_BLOCK = slice(_DATA_OFFSET, _DATA_OFFSET + 16)
 _NO_CHECKSUM = 0xDEADBEEF
 _FILE_SYSTEM_BLOCK_SIZES = (4096, 512, 1024, 2048, 8192, 16384, 32768)
 _DECRYPTION_PAGE_COUNT = 32
@@ -100,6 +101,10 @@ def parse_headers(pages: Pages) -> NDArray[np.void]:
     return np.ascontiguousarray(pages[:, :_DATA_OFFSET]).view(HEADER)[:, 0]
 
 
+def parse_first_lsn(content: bytes) -> int:
+    return int(np.frombuffer(content, HEADER, count=1)["lsn"][0])
+
+
 def find_encrypted(pages: Pages) -> Flags:
     return np.isin(parse_headers(pages)["type"], _ENCRYPTED_TYPES)
 
@@ -120,6 +125,51 @@ def _decrypt_data(pages: Pages, key: TablespaceKey, end: int) -> None:
     if remainder := data.shape[1] % 16:
         _decrypt_rows(data[:, -32:], key)
     _decrypt_rows(data[:, : data.shape[1] - remainder], key)
+
+
+def _find_wholly_encrypted(pages: Pages) -> Flags:
+    """Of a transparently compressed page, only a part is encrypted."""
+    types = parse_headers(pages)["type"]
+    are_encrypted: Flags = (types == _ENCRYPTED_TYPE) | (types == _ENCRYPTED_RTREE_TYPE)
+    return are_encrypted
+
+
+def decrypt_pages(pages: Pages, key: TablespaceKey) -> Pages:
+    """Return a copy of the contiguous `pages` with clear data. Compressed pages and all headers are kept.
+
+    CBC is a permutation, so `encrypt_pages` restores `pages` for any key and any content.
+    """
+    # All pages have their AES blocks at one alignment, so one call decrypts them, with their headers.
+    start, end = _DATA_OFFSET % 16, _DATA_OFFSET % 16 - 16
+    output = np.empty(pages.size + 16, np.uint8)
+    decryptor = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector)).decryptor()
+    decryptor.update_into(pages.reshape(-1)[start:end].data, output[start:].data)
+    clear = output[: pages.size].reshape(pages.shape)
+    clear[:, :_DATA_OFFSET] = pages[:, :_DATA_OFFSET]
+    clear[:, _FIRST_BLOCK] ^= pages[:, _DATA_OFFSET - 16 : _DATA_OFFSET] ^ np.frombuffer(key.vector, np.uint8)
+    # The second encryption of the last 32 bytes has changed two blocks.
+    tails = pages[:, end - 48 :].copy()
+    _decrypt_rows(tails[:, -32:], key)
+    _decrypt_rows(tails[:, :end], key)
+    clear[:, end - 32 :] = tails[:, 16:]
+    are_kept = ~_find_wholly_encrypted(pages)
+    clear[are_kept] = pages[are_kept]
+    return clear
+
+
+def encrypt_pages(pages: Pages, key: TablespaceKey) -> None:
+    """Invert `decrypt_pages` in place."""
+    if not len(indexes := np.flatnonzero(_find_wholly_encrypted(pages))):
+        return
+    encryptor = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector)).encryptor()
+    vector, correction, end = int.from_bytes(key.vector), 0, _DATA_OFFSET % 16 - 16
+    for index in indexes.tolist():
+        page = pages[index].data
+        for message in (page[_DATA_OFFSET:end], page[-32:]):
+            # The correction replaces the previous message's last block with the vector.
+            message[:16] = (int.from_bytes(message[:16]) ^ correction).to_bytes(16)
+            message[:] = encryptor.update(message)
+            correction = int.from_bytes(message[-16:]) ^ vector
 
 
 def _decompress_data(algorithm: int, data: bytes, original_size: int) -> bytes:
@@ -168,10 +218,9 @@ def decode_pages(tablespace: Tablespace, pages: Pages, key: TablespaceKey | None
         return
     for index in np.flatnonzero(types == _ENCRYPTED_COMPRESSED_TYPE):
         pages[index] = _decode_compressed_page(tablespace, pages[index], key)
-    indexes = np.flatnonzero((types == _ENCRYPTED_TYPE) | (types == _ENCRYPTED_RTREE_TYPE))
+    indexes = np.flatnonzero(_find_wholly_encrypted(pages))
     for start in range(0, len(indexes), _DECRYPTION_PAGE_COUNT):
-        batch = pages[batch_indexes := indexes[start : start + _DECRYPTION_PAGE_COUNT]]
-        _decrypt_data(batch, key, tablespace.page_size)
+        batch = decrypt_pages(pages[batch_indexes := indexes[start : start + _DECRYPTION_PAGE_COUNT]], key)
         batch[:, _TYPE] = batch[:, _ORIGINAL_TYPE]
         pages[batch_indexes] = batch
     pages[types == _ENCRYPTED_RTREE_TYPE, _TYPE] = list(RTREE_TYPE.to_bytes(2))
