@@ -16,6 +16,7 @@ from ackctl.engines.mysql.syscall_guard.seccomp import CallCancelledError
 from ackctl.protocol.log.tail import CutTail
 from tests.support.engine_cluster import get_result, wait_until
 from tests.support.syscall_guard import (
+    find_guard,
     lock_out_guard,
     read_final_notices,
     start_blocked_rotation,
@@ -135,6 +136,34 @@ async def test_rotation_that_blocks_the_guards_query_completes_without_an_xa_sta
     await replica.attach_to(primary)
     await get_result(primary.execute_as_root("SET GLOBAL binlog_checksum = NONE"))
     assert await primary.write_row("a")
+
+
+async def test_account_statement_rotates_the_log_beside_an_xa_commit_after_an_agent_restart(series_cluster):
+    """The statement holds the ACL lock, which would block a login of the guard."""
+    primary, replica = await series_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    async with primary.open_app_session() as session, primary.open_root_session() as root:
+        await session.execute("XA START 'x'; INSERT INTO items VALUES ('a', REPEAT('a', 8192))")
+        await session.execute("XA END 'x'; XA PREPARE 'x'")
+        await primary.engine.connect()
+        watch_guard(primary)
+        query = (
+            "SELECT COUNT(*) FROM performance_schema.session_connect_attrs "
+            "WHERE attr_name = '_pid' AND attr_value = %s"
+        )
+        await wait_until(lambda: root.read_value(query, str(find_guard(primary).pid)))
+        await primary.engine.disconnect()
+        await root.execute(
+            "SET GLOBAL max_binlog_size = 4096, GLOBAL binlog_group_commit_sync_delay = 1000000"
+        )
+        creation = primary.start_task(root.execute("CREATE USER reader"))
+        await wait_until(
+            lambda: session.read_value("SELECT @@global.gtid_owned"), lambda owned: owned or creation.done()
+        )
+        await get_result(session.execute("XA COMMIT 'x'"))
+        await get_result(creation)
+    await primary.engine.stop()
+    assert await read_final_notices(primary.engine) == []
 
 
 @pytest.mark.parametrize("statement", ["SET GLOBAL binlog_checksum = NONE", ROTATION])

@@ -72,6 +72,7 @@ def serve_agent(
             server.close_idle_sessions()
         else:
             _answer_probe(server, files.probe_listener)
+            server.ensure_idle_session()
     os.write(
         files.final_report, _encode_report(server, 0, relay_log_end=dispatcher.relay_log_hook.read_end())
     )

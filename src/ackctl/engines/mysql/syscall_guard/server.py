@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import select
 import signal
 import threading
 import time
@@ -33,6 +34,16 @@ class QueryError(Exception):
         self.code = error.args[0] if isinstance(error, pymysql.Error) and error.args else None
 
 
+def _is_connected(session: Any) -> bool:
+    """The socket of an idle session is readable only after the server has closed it."""
+    poller = select.poll()
+    # A hook can take and close the session meanwhile.
+    with contextlib.suppress(TypeError, ValueError):
+        poller.register(session._sock, select.POLLIN)
+        return not poller.poll(0)
+    return False
+
+
 class GuardedServer:
     """A session writes to no table and no log, so no hook delays its own queries."""
 
@@ -51,6 +62,7 @@ class GuardedServer:
         # The path through a descriptor fits sun_path, however long the runtime directory's path is.
         self._socket_path = f"/proc/self/fd/{runtime_directory}/{settings.server_socket_name}"
         self._idle_sessions: list[Any] = []
+        self._login_thread = threading.Thread()
         self._events: deque[tuple[int, str, str]] = deque(maxlen=MAX_EVENT_COUNT)
         self._event_count = 0
         self._event_lock = threading.Lock()
@@ -113,6 +125,23 @@ class GuardedServer:
                 if session and session.open:
                     self._release_session(session)
         raise failure
+
+    def ensure_idle_session(self) -> None:
+        """Log in, in the background, before a hook needs to. Each connection of an agent ends these sessions.
+
+        A login needs the ACL lock, and an account statement holds that while a hook suspends its commit.
+        """
+        if not self.has_started or self.may_shut_down or self._login_thread.is_alive():
+            return
+        if not any(map(_is_connected, self._idle_sessions.copy())):
+            self._login_thread = threading.Thread(target=self._add_idle_session, daemon=True)
+            # The host can be out of threads.
+            with contextlib.suppress(RuntimeError):
+                self._login_thread.start()
+
+    def _add_idle_session(self) -> None:
+        with contextlib.suppress(pymysql.Error, OSError, ValueError):
+            self._release_session(self._log_in(QUERY_TIMEOUT))
 
     def _acquire_session(self, timeout: float) -> Any:
         try:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-GUARD_VERSION = 1
+GUARD_VERSION = 2
 """Raise it when a server must restart to get a new or corrected hook."""
 
 SETTINGS_VARIABLE = "ACKCTL_GUARD_SETTINGS"
