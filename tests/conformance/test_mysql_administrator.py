@@ -6,6 +6,8 @@ from unittest import mock
 
 import pytest
 
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
+from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.accounts import administrator
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.connection.sessions import (
@@ -15,7 +17,7 @@ from ackctl.engines.mysql.connection.sessions import (
     read_login,
 )
 from tests.support.administrator import get_error_code, open_administrator_session
-from tests.support.engine_cluster import wait_until
+from tests.support.engine_cluster import EngineCluster, wait_until
 
 pytestmark = pytest.mark.mysql
 
@@ -297,6 +299,20 @@ async def test_administrator_of_a_cluster_with_wildcard_grants_has_the_same_limi
     assert await get_error_code(replica, "DELETE FROM mysql.db WHERE FALSE") == 1142
     assert await get_error_code(replica, "INSERT INTO `日本`.items VALUES ()") is None
     assert await list_account_warnings(primary) == await list_account_warnings(replica) == []
+
+
+async def test_patterns_cover_schemas_whose_case_only_python_folds(mysqld_path, tmp_path):
+    settings = MysqlSettings(SMALL_FOOTPRINT_OPTIONS | {"lower_case_table_names": "1"})
+    async with EngineCluster(tmp_path, mysqld_path, tmp_path / "template") as cluster:
+        (primary,) = await cluster.start_copies(1, settings=settings)
+        await primary.promote(None)
+        await remove_restriction(primary)
+        await primary.execute_as_root("GRANT ALL ON `a%`.* TO app; CREATE DATABASE `ẞ`; CREATE DATABASE `Éa`")
+        await primary.engine.connect()
+        for name in ("ẞ", "Éa"):
+            assert await get_error_code(primary, f"CREATE TABLE `{name}`.items (id SERIAL)") is None
+        assert await get_error_code(primary, "DELETE FROM MYSQL.db WHERE FALSE") == 1142
+        assert await get_error_code(primary, "GRANT INSERT ON `M%`.* TO app") == 1044
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

@@ -41,7 +41,8 @@ def list_patterns(
     # With `folds_case`, the server would read M% as m%.
     characters = _CHARACTERS.lower() if folds_case else _CHARACTERS
     stems = {prefix + character for prefix in prefixes for character in characters}
-    for name in map(str.lower, schemas) if folds_case else schemas:
+    # The server leaves some other letters as they are, which str.lower would change.
+    for name in (name.encode().lower().decode() for name in schemas) if folds_case else schemas:
         stems.update(name[: len(prefix) + 1] for prefix in prefixes if name.startswith(prefix))
     return frozenset(
         {f"{_escape_name(stem)}%" for stem in stems - prefixes}
