@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from unittest import mock
 
 import pytest
 from asyncmy.constants import CR, ER
@@ -9,7 +10,10 @@ from asyncmy.constants import CR, ER
 from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.clients.xa import MAX_EXAMINED_COUNT
 from ackctl.engines.mysql.connection.sessions import StatementError
-from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
+from ackctl.engines.mysql.replica import commit_check
+from ackctl.engines.mysql.replica.empty_xa import EMPTY_TRANSACTION_ERROR, prepare_empty_branch
+from ackctl.engines.mysql.replica.replication import read_channel
+from ackctl.engines.mysql.syscall_guard.settings import CHECKED_LOG_NAME
 from ackctl.engines.mysql.syscall_guard.xa_counter import XaCounter
 from ackctl.protocol.node.roles import is_quiescent
 from tests.support.engine_cluster import get_result, wait_until
@@ -164,6 +168,16 @@ async def test_replica_whose_guard_cannot_log_in_applies_but_reports_no_xa_commi
     assert [kind for kind, _ in await read_final_notices(replica.engine)] == ["server_killed"]
 
 
+async def test_server_whose_descriptors_are_hidden_changes_its_role_without_a_rotation(tmp_path):
+    """Only root can list the descriptors of a program that is not dumpable, and that run has no hooks."""
+    (tmp_path / CHECKED_LOG_NAME).symlink_to("descriptor")
+    session, context = mock.AsyncMock(), mock.Mock(runtime_directory=tmp_path)
+    with mock.patch.object(type(tmp_path), "exists", side_effect=PermissionError):
+        await commit_check.enable_check(session, context)
+        await commit_check.disable_check(session, context)
+    session.execute.assert_not_called()
+
+
 def test_program_without_the_counter_may_always_run_an_xa_statement():
     assert XaCounter().may_run_statement(os.getpid())
 
@@ -218,15 +232,46 @@ async def test_applier_applies_an_xa_transaction_with_only_a_savepoint(mysql_clu
     assert status.replication_error is None
 
 
-async def test_empty_transactions_replace_an_xa_transaction_with_only_a_savepoint(series_cluster):
-    """The repair of docs/known-issues.md."""
-    primary, replica, status = await start_replica_after_empty_branch(series_cluster)
-    # The status can have only the coordinator's message.
-    query = f"SELECT COUNT(*) FROM {WORKER_TABLE} WHERE last_error_number = 3898"
-    await wait_until(lambda: replica.execute_as_root(query))
-    await replica.execute_as_root("STOP REPLICA SQL_THREAD")
-    for origin, number in (status.held_set - status.applied_set).iterate_gtids():
-        await replica.execute_as_root("SET gtid_next = %s; BEGIN; COMMIT", f"{origin}:{number}")
-    await replica.execute_as_root("START REPLICA SQL_THREAD")
-    assert await primary.write_row("other")
-    await replica.wait_until_applied(primary)
+@pytest.mark.parametrize("is_fenced", [False, True], ids=["serving", "fenced"])
+async def test_restart_of_the_applier_repairs_an_xa_transaction_with_only_a_savepoint(
+    series_cluster, is_fenced
+):
+    primary, replica, _ = await start_replica_after_empty_branch(series_cluster)
+    async with primary.open_app_session() as session:
+        await session.execute(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA COMMIT 'a'")
+    await primary.execute_as_root("SET GLOBAL binlog_transaction_compression = ON; FLUSH LOCAL BINARY LOGS")
+    async with primary.open_app_session() as session:
+        with pytest.raises(StatementError, match="Duplicate entry"):
+            await session.execute("XA START 'a', 'b', 7; INSERT INTO items VALUES ('key', '')")
+        await session.execute("SAVEPOINT `a``; b`; INSERT INTO items VALUES ('undone', '')")
+        await session.execute("ROLLBACK TO `a``; b`; XA END 'a', 'b', 7; XA PREPARE 'a', 'b', 7")
+        await session.execute("XA ROLLBACK 'a', 'b', 7; INSERT INTO items VALUES ('other', '')")
+    held_set = (await replica.wait_until_held(primary)).held_set
+
+    async def restart_failed_applier():
+        if not (status := await replica.engine.read_status()).is_applier_running:
+            await (replica.detach() if is_fenced else replica.engine.try_start_applier())
+        return status.applied_set
+
+    await wait_until(restart_failed_applier, lambda applied_set: applied_set == held_set)
+    query = "SELECT GROUP_CONCAT(name ORDER BY name) FROM app.items"
+    assert await replica.execute_as_root(query) == "key,other"
+    assert await replica.execute_as_root("XA RECOVER") is None
+
+
+async def test_xa_transaction_whose_rows_a_filter_omits_is_not_taken_as_empty(mysql_cluster):
+    """The applier fails with the same error."""
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await replica.execute_as_root(
+        "STOP REPLICA SQL_THREAD; SET GLOBAL init_replica = ''; "
+        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (app.items); START REPLICA SQL_THREAD"
+    )
+    await primary.execute_as_root(f"{BEGIN_BRANCH}; XA PREPARE 'a'; XA COMMIT 'a'")
+    async with replica.open_root_session() as session:
+        channel = await wait_until(
+            lambda: read_channel(session), lambda row: row["Replica_SQL_Running"] == "No"
+        )
+        assert channel["Last_SQL_Errno"] == EMPTY_TRANSACTION_ERROR
+        await prepare_empty_branch(session, replica.context, channel)
+        assert (await read_channel(session))["Executed_Gtid_Set"] == channel["Executed_Gtid_Set"]

@@ -37,6 +37,9 @@ class ReplicationRepair:
 
         Each retry would otherwise restart the timeout for the replacement.
         """
+        if self._retried_set is not None and status.applied_set != self._retried_set:
+            # The retry has succeeded, so the next failure has another cause.
+            self.backoff.reset()
         if status.applied_set != self._retried_set or ActivityKind.APPLY not in status.activities:
             self._retried_set = self._repeated_error = None
         elif not status.is_applier_running:

@@ -8,11 +8,19 @@ from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.syscall_guard.settings import CHECKED_LOG_NAME, EXEMPTION_FILE_NAME
 
 
+def _is_log_checked(context: InstanceContext) -> bool | None:
+    """Return None for a server without the guard's hooks, whose link is missing or cannot be followed."""
+    link = context.runtime_directory / CHECKED_LOG_NAME
+    try:
+        return link.exists() if link.is_symlink() else None
+    except PermissionError:
+        return None
+
+
 async def enable_check(session: Session, context: InstanceContext) -> None:
     """Call before the server receives a transaction, which may be an XA PREPARE."""
     (context.runtime_directory / EXEMPTION_FILE_NAME).unlink(missing_ok=True)
-    # A server without the guard has no link.
-    if (link := context.runtime_directory / CHECKED_LOG_NAME).is_symlink() and not link.exists():
+    if _is_log_checked(context) is False:
         await session.execute("FLUSH LOCAL BINARY LOGS")
 
 
@@ -26,7 +34,6 @@ async def enable_check_on_replica(session: Session, context: InstanceContext) ->
 
 async def disable_check(session: Session, context: InstanceContext) -> None:
     """Call before the server becomes writable, after which a waiting commit could block the rotation."""
-    is_enabled = (context.runtime_directory / CHECKED_LOG_NAME).exists()
-    if is_enabled and await session.read_value("SELECT @@global.super_read_only"):
+    if _is_log_checked(context) and await session.read_value("SELECT @@global.super_read_only"):
         (context.runtime_directory / EXEMPTION_FILE_NAME).touch()
         await session.execute("FLUSH LOCAL BINARY LOGS")

@@ -75,21 +75,25 @@ def iterate_partial_transactions(
                 yield path, gtid_offset
 
 
+async def list_remaining_relay_logs(session: Session, channel: Row) -> list[Path]:
+    """Return the files from the applier's to the receiver's, or raise OSError or ValueError."""
+    (row,) = await session.execute(
+        "SELECT @@relay_log_index AS index_path, @@relay_log_basename AS base_path"
+    )
+    names = [Path(line).name for line in Path(row["index_path"]).read_text().splitlines()]
+    return list(map(Path(row["base_path"]).with_name, names[names.index(channel["Relay_Log_File"]) :]))
+
+
 async def cut_partial_transaction(session: Session, context: InstanceContext, channel: Row | None) -> None:
     """Call before a restart of the applier. This does nothing unless it has failed at such a part."""
     if not channel or channel["Last_SQL_Errno"] != ER.XAER_RMFAIL or channel["Replica_SQL_Running"] != "No":
         return
-    (row,) = await session.execute(
-        "SELECT @@relay_log_index AS index_path, @@relay_log_basename AS base_path, "
-        "@@replica_checkpoint_group AS queue_size"
-    )
-    index_path, base_path = Path(row["index_path"]), Path(row["base_path"])
+    queue_size = await session.read_value("SELECT @@replica_checkpoint_group")
     try:
-        names = [Path(line).name for line in index_path.read_text().splitlines()]
-        paths = list(map(base_path.with_name, names[names.index(channel["Relay_Log_File"]) :]))
+        paths = await list_remaining_relay_logs(session, channel)
         # The applier's position is at most one queue of transactions before the failed one.
         locations = iterate_partial_transactions(
-            paths, context.keyring_path, channel["Relay_Log_Pos"], 2 * row["queue_size"]
+            paths, context.keyring_path, channel["Relay_Log_Pos"], 2 * queue_size
         )
         for path, offset in await asyncio.to_thread(lambda: list(locations)):
             os.truncate(path, get_header_size(path) + offset)

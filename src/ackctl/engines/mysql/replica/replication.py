@@ -15,6 +15,7 @@ from ackctl.engines.mysql.connection.redaction import HELD_APPLIER_VARIABLE, red
 from ackctl.engines.mysql.connection.sessions import POLL_INTERVAL, Row, Session, StatementError
 from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
 from ackctl.engines.mysql.replica import commit_check
+from ackctl.engines.mysql.replica.empty_xa import prepare_empty_branch
 from ackctl.engines.mysql.replica.filters import list_filters, remove_filters
 from ackctl.engines.mysql.replica.partial_xa import cut_partial_transaction
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
@@ -110,6 +111,7 @@ async def configure_source(
     elif channel["Replica_IO_Running"] != "No":
         await session.execute("STOP REPLICA IO_THREAD")
     await cut_partial_transaction(session, context, channel)
+    await prepare_empty_branch(session, context, channel)
     if channel and address and not is_held and await _permit_statement_events(session, context, channel):
         channel = await read_channel(session)
     await _set_acking(session, acking=acking and address is not None)
@@ -150,6 +152,7 @@ async def try_start_applier(session: Session, context: InstanceContext) -> bool:
     if channel is None or list_filters(channel) or await _needs_conversion(session, channel):
         return False
     await cut_partial_transaction(session, context, channel)
+    await prepare_empty_branch(session, context, channel)
     await session.execute("START REPLICA SQL_THREAD")
     return True
 
