@@ -19,6 +19,9 @@ afterward, which left milliseconds. Now a failed query falls back to [the counte
 retries until the timeout and then kills the server. Killing it without the counter would turn every such `SET` into a failover.
 The fallback does not wait for other statements that lack an XID event, such as `FLUSH` and `ANALYZE TABLE`.
 
+Failing closed made a blocked login fatal. Each connection of an agent ends the guard's sessions, and a `CREATE USER` that then rotated the log held the ACL lock.
+Beside an `XA COMMIT`, a healthy primary stalled for 10.8 s and was killed, on 8.4 and 9.6. The guard now logs in after each probe that finds it without a session, and both statements succeed.
+
 ## On a replica
 
 **Problem.** `XA COMMIT` passes `super_read_only`, and gets no acks there.

@@ -8,12 +8,19 @@
 If no change follows, the log has `XA START`, `SAVEPOINT`, `XA END` and `XA PREPARE`. Of 16 transactions with savepoints, rollbacks to them, reads and unchanged rows,
 only the two with a failed write before the savepoint stopped the applier. The others that changed nothing were not logged.
 
-**Effect.** No acknowledged write is lost: the receivers still ack, and the transaction has no rows. But the replicas lag, and a failover cannot promote them until the repair.
+**Effect.** No acknowledged write is lost: the receivers still ack, and the transaction has no rows. But the replicas lag, and a failover cannot promote them without a repair.
 
 | Option | Result |
 |---|---|
 | `replica_skip_errors` | Not tried. The `XA COMMIT` would fail next, with an error that must never be skipped in general. |
-| The agent commits empty transactions for both GTIDs | Not built. It must prove from the relay log that the branch is empty, and remember its XID until the end arrives. |
-| **The same by hand** | It works, and is in the [known issues](../../../docs/known-issues.md#appliers). |
+| The agent commits empty transactions for both GTIDs | Not built. It must remember the XID until the end arrives. By hand it works. |
+| **The agent prepares an empty branch with that XID and GTID** | Only an applier is refused. The later `XA COMMIT` finds the branch, so the agent keeps no state. The replica logs both GTIDs as empty transactions. |
 
-**Tests.** `tests/conformance/test_mysql_xa_statements.py` has the expected failure and the repair.
+The error alone is no proof, because a filter causes it too. The first unapplied transaction of the relay log must have only savepoints.
+
+With the first version, six such transactions delayed two replicas by 30 and 34 s, and one was scheduled for replacement. The delay between restarts of the applier grew to 5 s
+although each had succeeded, and the channel sometimes had error 3030 of a waiting worker instead. With both corrected, the same six took 7 and 9 s, and one took 0.8 s.
+
+**What stays.** An empty branch is in no storage engine, and its end is not logged on a successor. By reasoning, not by experiment, a restart or a switchover between the two statements therefore needs a rebuild or a restart.
+
+**Tests.** `tests/conformance/test_mysql_xa_statements.py` has MySQL's limit and the repair.
