@@ -15,7 +15,8 @@ import time
 from pathlib import Path
 from unittest import mock
 
-from ackctl.agent.jobs.scheduler import Job, JobScheduler, Priority
+from ackctl.agent.jobs.scheduler import JobScheduler, WorkerJob
+from ackctl.agent.resources.allocator import Priority
 from ackctl.agent.verification.checkpoint import Checkpoint
 from ackctl.agent.verification.comparison import Comparison
 from ackctl.config.spec import MysqlSettings
@@ -77,7 +78,7 @@ async def compare_copies(
         member.engine.get_row_hasher() for member in (cluster.members[1], reference)
     )
 
-    async def run_comparison(job: Job) -> None:
+    async def run_comparison(job: WorkerJob) -> None:
         assert own_hasher and reference_hasher
         while checkpoint.report.state is VerificationState.RUNNING:
             with contextlib.suppress(EngineError):

@@ -67,7 +67,8 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A MySQL scale-up on separate machines](decisions/mysql-scale-up.md)
 - [State that replication does not carry](decisions/mysql-settings-and-events.md)
 - [Causes that affect every copy](decisions/mysql-shared-causes.md)
-- [One law for the link and for commit latency](decisions/one-pacing-law.md)
+- [One law for the link and for commit latency](decisions/one-pacing-law.md). **Superseded** by [host-allocator](decisions/host-allocator.md), except for the link.
+- [Control at each resource, on each host](decisions/host-allocator.md)
 - [Which controller drives a cluster when a link fails](decisions/ownership-by-reachability.md)
 - [Layers in the agent and the MySQL driver](decisions/package-layers.md)
 - [Planner: barriers, evidence and lag](decisions/planner.md)

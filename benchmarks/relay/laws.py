@@ -7,8 +7,8 @@ from ackctl.relay import link_control, sender, source
 from ackctl.relay.rate_law import MAX_GROWTH, RateLaw
 from benchmarks.relay import tracing
 
-LAWS = ("product", "fixed", "ack-wait-only", "round-trip-only", "aimd")
-"""`aimd` replaces the law of `round-trip-only`, on the same signal."""
+LAWS = ("product", "fixed", "aimd")
+"""`fixed` ignores the link's round trips, and `aimd` applies another law to them."""
 
 
 class AdditiveIncrease(RateLaw):
@@ -30,20 +30,14 @@ def get_command(law: str, module: str) -> tuple[str, ...]:
 
 
 def patch_agent(law: str) -> None:
-    """The catch-up keeps the product's law, except with `fixed`."""
-    from ackctl.agent.provisioning import catch_up, throttle
     from ackctl.agent.resources import relay_process
 
     relay_process.RELAY_COMMAND = get_command(law, relay_process.RELAY_COMMAND[-1])
-    if law != "fixed":
-        catch_up.CatchUpThrottle.get_share = throttle.Throttle.get_share
-    if law not in ("product", "ack-wait-only"):
-        throttle.Throttle.get_share = lambda self: 1.0
 
 
 def patch_relay(law: str) -> None:
     link_control.RateLaw = AdditiveIncrease if law == "aimd" else RateLaw
-    if law in ("fixed", "ack-wait-only"):
+    if law == "fixed":
         source.PacedSender = lambda get_rate, stopwatch, _: sender.PacedSender(get_rate, stopwatch, None)
 
 

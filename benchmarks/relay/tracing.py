@@ -1,10 +1,9 @@
-"""Logs each window of both control laws as a tab-separated line, in a file for each process."""
+"""Logs each window of the link's control law as a tab-separated line, in a file for each process."""
 
 import os
 import time
 from pathlib import Path
 
-from ackctl.agent.resources.latency import AckWaitHistory, compute_latency_threshold
 from ackctl.relay.link_control import LinkController
 
 DIRECTORY_VARIABLE = "ACKCTL_BENCHMARK_TRACE_DIRECTORY"
@@ -19,21 +18,10 @@ def trace_laws() -> None:
     """Do nothing unless `DIRECTORY_VARIABLE` is set."""
     if DIRECTORY_VARIABLE not in os.environ:
         return
-    end_window, judge_window = LinkController._end_window, AckWaitHistory._classify_window
+    end_window = LinkController._end_window
 
     def trace_rate(self, now):
         write_line("link", self._round_trip_time, self._network_time, self.threshold, self.law.rate)
         end_window(self, now)
 
-    def trace_window(self, latency, now):
-        state = judge_window(self, latency, now)
-        write_line(
-            "ack-wait",
-            latency,
-            compute_latency_threshold(self._baseline),
-            state,
-            self._feedback.back_off_count,
-        )
-        return state
-
-    LinkController._end_window, AckWaitHistory._classify_window = trace_rate, trace_window
+    LinkController._end_window = trace_rate

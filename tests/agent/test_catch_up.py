@@ -9,22 +9,15 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 from ackctl.agent.provisioning import catch_up
-from ackctl.agent.provisioning.throttle import POLL_INTERVAL
-from ackctl.agent.resources import window_proxy
-from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
-from ackctl.agent.resources.window_proxy import (
-    MAX_BURST_DURATION,
-    MAX_WINDOW_SIZE,
-    MIN_ROUND_TRIP_TIME,
-    MIN_STREAM_SIZE,
-    WindowProxy,
-)
+from ackctl.agent.resources import catch_up_window
+from ackctl.agent.resources.catch_up_window import MAX_WINDOW_SIZE, MIN_QUEUE_DURATION, CatchUpWindow
+from ackctl.agent.resources.window_proxy import MAX_BURST_DURATION, WindowProxy
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.protocol import steps
-from ackctl.protocol.configuration import FENCED_ROLE, Peer, ReplicaRole
+from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
+from ackctl.protocol.grant import Grant
 from ackctl.protocol.planner import advance_record
 from ackctl.sim.peer import SEND_WINDOW_FIELD
 from ackctl.transport.addresses import format_address, parse_address
@@ -100,16 +93,17 @@ async def test_the_loss_of_the_primary_is_reported_through_the_proxy(catching_up
 
 
 @contextlib.asynccontextmanager
-async def connect_through_proxy(upstream_address, get_share):
-    with contextlib.closing(WindowProxy(upstream_address, get_share)) as proxy:
+async def connect_through_proxy(upstream_address, rate=None):
+    with contextlib.closing(WindowProxy(upstream_address, lambda: Grant(rate=rate))) as proxy:
         reader, writer = await asyncio.open_connection(*parse_address(await proxy.start_listening()))
         with contextlib.closing(writer):
             async with asyncio.timeout(WAIT_TIMEOUT):
                 yield reader, writer
 
 
-async def test_the_upstream_window_follows_the_share_and_the_bytes_are_unchanged():
+async def test_the_upstream_window_follows_the_size_and_the_bytes_are_unchanged(monkeypatch):
     content, share, window_sizes = os.urandom(2 * 1024**2), 1 / 64, []
+    monkeypatch.setattr(CatchUpWindow, "get_size", lambda self: int(share * MAX_WINDOW_SIZE))
 
     async def serve_content(reader, writer):
         with contextlib.closing(writer):
@@ -122,7 +116,7 @@ async def test_the_upstream_window_follows_the_share_and_the_bytes_are_unchanged
 
     async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
         address = format_address(*server.sockets[0].getsockname())
-        async with connect_through_proxy(address, lambda: share) as (reader, writer):
+        async with connect_through_proxy(address) as (reader, writer):
             for share in (1 / 64, 1.0, 1 / 16, 1 / 16):  # noqa: B007
                 writer.write(b"?")
                 assert await reader.readexactly(len(content)) == content
@@ -133,9 +127,8 @@ async def test_the_upstream_window_follows_the_share_and_the_bytes_are_unchanged
     assert reduced_window <= MAX_WINDOW_SIZE / 8
 
 
-async def test_at_most_one_window_passes_in_each_round_trip():
-    share, window_count = 1 / 64, 100
-    size = int(MAX_WINDOW_SIZE * share) * window_count
+async def test_the_stream_does_not_exceed_the_granted_rate():
+    rate, size = 1_500_000, 300_000
 
     async def serve_content(reader, writer):
         with contextlib.closing(writer):
@@ -143,131 +136,77 @@ async def test_at_most_one_window_passes_in_each_round_trip():
 
     async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
         address, started_at = format_address(*server.sockets[0].getsockname()), time.monotonic()
-        async with connect_through_proxy(address, lambda: share) as (reader, _):
+        async with connect_through_proxy(address, rate) as (reader, _):
             await reader.readexactly(size)
-    assert time.monotonic() - started_at >= (window_count - 2) * MIN_ROUND_TRIP_TIME - MAX_BURST_DURATION
+    assert time.monotonic() - started_at >= size / rate - 2 * MAX_BURST_DURATION
 
 
-async def test_throttle_starts_only_after_more_bytes_than_a_login(monkeypatch):
-    async def serve_content(reader, writer):
-        with contextlib.closing(writer):
-            while await reader.read(1):
-                writer.write(bytes(MIN_STREAM_SIZE // 2))
-
-    has_started = asyncio.Event()
-
-    async def run_throttle(self):
-        has_started.set()
-
-    monkeypatch.setattr(catch_up.CatchUpThrottle, "run", run_throttle)
-    settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
-    pacer = catch_up.CatchUpPacer(
-        SimpleNamespace(host=SimpleNamespace(settings=settings), configuration=SimpleNamespace(is_held=False))
-    )
-    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
-        source = Peer(PRIMARY, format_address(*server.sockets[0].getsockname()), "unused:1")
-        role = await pacer.route_role(ReplicaRole(source))
-        reader, writer = await asyncio.open_connection(*parse_address(role.source.address))
-        with contextlib.ExitStack() as exit_stack:
-            exit_stack.callback(pacer.close_proxy)
-            exit_stack.callback(writer.close)
-            async with asyncio.timeout(WAIT_TIMEOUT):
-                writer.write(b"?")
-                await reader.readexactly(MIN_STREAM_SIZE // 2)
-                assert not has_started.is_set()
-                writer.write(b"?")
-                await has_started.wait()
+def simulate_link(window, get_capacity, duration):
+    """Return the rate and the queue's delay of each millisecond. The sender always fills the window."""
+    total_size, samples = 0.0, []
+    for step in range(round(duration * 1000)):
+        capacity, size = get_capacity(step / 1000), window.get_size()
+        rate = min(capacity, size / window.round_trip_time)
+        total_size += rate / 1000
+        window.add_delivery(int(total_size), step / 1000)
+        samples.append((rate, max(0.0, size / capacity - window.round_trip_time)))
+    return samples
 
 
-@pytest.mark.parametrize(("receive_rate", "is_raised"), [(5000, False), (1100, False), (1020, True)])
-def test_back_offs_apply_unless_the_receiver_is_measured_to_be_too_slow(monkeypatch, receive_rate, is_raised):
-    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
-    instance = SimpleNamespace(cluster="orders", host=host)
-    throttle, shares = catch_up.CatchUpThrottle(instance), []
-    monkeypatch.setattr(catch_up, "time", SimpleNamespace(monotonic=lambda: len(shares) * POLL_INTERVAL))
-    for step in range(round(3 / POLL_INTERVAL)):
-        instance.last_held_set = range(int(step * POLL_INTERVAL * receive_rate))
-        feedback = LatencyFeedback(
-            state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
-        )
-        throttle._apply_feedback({"orders": feedback})
-        shares.append(throttle.get_share())
-    assert shares[round(0.9 / POLL_INTERVAL)] < catch_up.START_SHARE
-    assert (shares[-1] > catch_up.START_SHARE) == is_raised
+def create_window(round_trip_time=0.0002):
+    window = CatchUpWindow()
+    window.round_trip_time = round_trip_time
+    return window
+
+
+@pytest.mark.parametrize("capacity", [3e6, 20e6, 125e6])
+def test_window_fills_a_link_with_a_short_queue_also_after_its_capacity_changes(capacity):
+    samples = simulate_link(create_window(), lambda now: capacity * (1 if 1 <= now < 2 else 2), 3)
+    assert max(delay for _, delay in samples[:1000] + samples[1200:]) < 1.2 * MIN_QUEUE_DURATION
+    assert samples[1999][0] == capacity
+    assert samples[-1][0] == 2 * capacity
+
+
+def test_window_of_an_idle_connection_stays_minimal():
+    window = create_window()
+    simulate_link(window, lambda now: 100, 10)
+    assert window.get_size() == catch_up_window.MIN_WINDOW_SIZE
+
+
+def test_window_of_a_long_round_trip_permits_the_peak_log_rate():
+    assert simulate_link(create_window(0.05), lambda now: 1e9, 10)[-1][0] > 6e6
 
 
 @pytest.mark.parametrize(
-    ("receive_rate", "state", "expected_factor"),
+    ("receive_rate", "backlog_count", "expected_rate_factor", "expected_queue_factor"),
     [
-        (1300, LatencyState.SLOW, 0.8),
-        (1200, LatencyState.SLOW, 1),
-        (1100, LatencyState.SLOW, 1),
-        (1040, LatencyState.SLOW, 1.15),
-        (1100, LatencyState.NORMAL, 1.15),
+        (5000, 10**6, 0.25, 1 / 1.5),
+        (1300, 10**6, 1250 / 1300, 1 / 1.5),
+        (1200, 10**6, 1250 / 1200, 1),
+        (1100, 10**6, 1250 / 1100, 1),
+        (1040, 10**6, 1250 / 1040, 1.5),
+        (0, 10**6, 2, 1.5),
+        (1000, 500, 0, 1 / 1.5),
     ],
 )
-def test_step_of_a_receiver_near_the_commit_rate(monkeypatch, receive_rate, state, expected_factor):
-    """The commit rate is 1000/s. `expected_factor` is the change of the share in the last poll."""
-    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
-    throttle = catch_up.CatchUpThrottle(instance := SimpleNamespace(cluster="orders", host=host))
-    monkeypatch.setattr(catch_up, "time", clock := mock.Mock())
-    for step in range(30):
-        clock.monotonic.return_value = step * POLL_INTERVAL
-        instance.last_held_set = range(round(step * POLL_INTERVAL * receive_rate))
-        feedback = LatencyFeedback(
-            state=LatencyState.SLOW, back_off_count=step, transaction_count=10**6, commit_rate=1000
-        )
-        if step == 29:
-            throttle._controller.law.rate = 0.5
-            feedback = replace(feedback, state=state, back_off_count=step - (state is LatencyState.NORMAL))
-        throttle._apply_feedback({"orders": feedback})
-    assert throttle.get_share() == pytest.approx(0.5 * expected_factor)
+def test_step_of_a_receiver_near_the_commit_rate(
+    receive_rate, backlog_count, expected_rate_factor, expected_queue_factor
+):
+    window = CatchUpWindow()
+    window.queue_duration = 0.01
+    window.add_progress(receive_rate, 1000, backlog_count)
+    assert window.min_rate_factor == pytest.approx(expected_rate_factor)
+    assert window.queue_duration == pytest.approx(0.01 * expected_queue_factor)
 
 
 async def test_an_unreachable_upstream_closes_the_connection():
     with socket.socket() as reservation:
         reservation.bind(("127.0.0.1", 0))
-        async with connect_through_proxy(format_address(*reservation.getsockname()), lambda: 1.0) as (
+        async with connect_through_proxy(format_address(*reservation.getsockname())) as (
             reader,
             _,
         ):
             assert await reader.read() == b""
-
-
-@pytest.mark.parametrize(("share", "exceeds_log_rate"), [(1.0, True), (1 / 8, False)])
-async def test_window_of_a_long_round_trip_permits_the_peak_log_rate(monkeypatch, share, exceeds_log_rate):
-    round_trip_time, peak_log_rate, size, window_sizes = 0.05, 6 * 10**6, 2 * 1024**2, []
-    monkeypatch.setattr(window_proxy, "read_round_trip_time", lambda _: round_trip_time, raising=False)
-
-    async def serve_content(reader, writer):
-        with contextlib.closing(writer):
-            writer.write(bytes(size))
-
-    limit_window = WindowProxy._limit_window
-
-    def record_window(self, upstream):
-        limit_window(self, upstream)
-        window_sizes.append(self._get_window_size())
-
-    monkeypatch.setattr(WindowProxy, "_limit_window", record_window)
-    async with await asyncio.start_server(serve_content, "127.0.0.1", 0) as server:
-        address = format_address(*server.sockets[0].getsockname())
-        async with connect_through_proxy(address, lambda: share) as (reader, _):
-            await reader.readexactly(size)
-    assert (window_sizes[-1] / round_trip_time > peak_log_rate) == exceeds_log_rate
-
-
-def test_catch_up_does_not_accelerate_while_commits_stay_slow():
-    host = SimpleNamespace(settings=SimpleNamespace(paces_clones=True))
-    throttle = catch_up.CatchUpThrottle(instance := SimpleNamespace(cluster="db", host=host))
-    with mock.patch.object(catch_up, "time") as clock:
-        for count in range(100):
-            clock.monotonic.return_value, instance.last_held_set = count / 10, range(count * 1100)
-            feedback = LatencyFeedback(
-                state=LatencyState.SLOW, back_off_count=count, transaction_count=10**7, commit_rate=10_000
-            )
-            throttle._apply_feedback({"db": feedback})
-    assert throttle.get_share() <= catch_up.START_SHARE
 
 
 async def test_catch_up_of_a_returning_replica_is_paced():
@@ -279,7 +218,7 @@ async def test_catch_up_of_a_returning_replica_is_paced():
         record = progress.record
     settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
     pacer = catch_up.CatchUpPacer(
-        SimpleNamespace(host=SimpleNamespace(settings=settings), configuration=SimpleNamespace(is_held=False))
+        mock.MagicMock(host=SimpleNamespace(settings=settings), configuration=SimpleNamespace(is_held=False))
     )
     routed_role = await pacer.route_role(role)
     pacer.close_proxy()

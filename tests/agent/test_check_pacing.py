@@ -1,4 +1,4 @@
-"""The page check of a clone follows the feedback of the clusters on its host."""
+"""The page check of a clone follows its grant."""
 
 import asyncio
 import signal
@@ -9,8 +9,9 @@ from unittest import mock
 import psutil
 import pytest
 
-from ackctl.agent.provisioning import start_pacer, throttle
+from ackctl.agent.provisioning import start_pacer
 from ackctl.agent.provisioning.clone_check import find_clone_damage
+from ackctl.protocol.grant import Grant
 from tests.support.agent_harness import WAIT_TIMEOUT
 
 CHECK_SCRIPT = """
@@ -22,14 +23,14 @@ sys.exit(None if signal.sigtimedwait([signal.SIGCONT], 10) else "it was never su
 
 @pytest.fixture
 def instance(tmp_path):
-    instance = mock.Mock(observation=None, **{"configuration.is_final": False})
-    instance.engine.context.runtime_directory, instance.host.settings.paces_clones = tmp_path, False
+    instance = mock.MagicMock(observation=None, **{"configuration.is_final": False})
+    instance.engine.context.runtime_directory = tmp_path
     instance.engine.get_clone_check_command.return_value = [sys.executable, "-c", CHECK_SCRIPT]
     return instance
 
 
-async def test_check_is_suspended_in_part_and_finishes(instance, monkeypatch):
-    monkeypatch.setattr(throttle.Throttle, "get_share", lambda self: 0.5)
+async def test_check_is_suspended_in_part_and_finishes(instance):
+    instance.pacing.open_job().__enter__().grant = Grant(core_count=0.5)
     assert await find_clone_damage(instance) is None
 
 

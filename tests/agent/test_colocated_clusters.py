@@ -1,20 +1,25 @@
-"""A recipient's start and clone yield to the commits of another cluster on its host."""
+"""A recipient's start and clone follow the grants of its host, and the orders of its operator."""
 
 import asyncio
-import itertools
+import time
+from types import SimpleNamespace
+from unittest import mock
 
 import psutil
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from ackctl.agent.provisioning import throttle
+from ackctl.agent.instance import pacing
 from ackctl.agent.provisioning.start_pacer import MARKER_FILE
-from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
+from ackctl.agent.resources import allocator, meters
 from ackctl.protocol.configuration import Bootstrap
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.pacing import LimitKind, PacingMode, PacingOverride
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT
 
 OTHER_PRIMARY = "ledger-1"
+MAX_RATE = 8 * 1024
 
 
 async def wait_until(predicate):
@@ -25,30 +30,53 @@ async def wait_until(predicate):
 
 @pytest.fixture
 async def shared_agent(agent, monkeypatch):
-    """The primary of another cluster is busy, and its commits are slow."""
+    """The primary of another cluster leaves no core idle."""
     await agent.send_configuration(OTHER_PRIMARY, cluster="ledger", provisioning=Bootstrap())
     await agent.bootstrap_primary()
-    other, counter = agent.host.instances[OTHER_PRIMARY], itertools.count()
-
-    get_local_feedback = throttle.get_local_feedback
-
-    def get_feedback(instance):
-        slow = LatencyFeedback(state=LatencyState.SLOW, back_off_count=next(counter))
-        return slow if instance is other else get_local_feedback(instance)
-
-    monkeypatch.setattr(throttle, "get_local_feedback", get_feedback)
-    monkeypatch.setattr(throttle, "_get_dependent_commit_rate", lambda instance: 1000 * (instance is other))
+    monkeypatch.setattr(meters, "read_idle_seconds", lambda: (1, 0.0))
+    monkeypatch.setattr(allocator, "MIN_GRANTED_RATE", 512)
+    monkeypatch.setattr(allocator, "PRIOR_RATE_PER_CORE", 2048)
+    monkeypatch.setattr(allocator, "PRIOR_CORE_COUNT", 1000)
     return agent
 
 
-async def test_clone_backs_off_for_another_cluster(shared_agent):
-    max_rate = 8 * 1024
-    await shared_agent.send_configuration(
-        REPLICA, provisioning=shared_agent.create_clone_order(max_rate=max_rate)
+def is_slowed(observation):
+    return observation.clone and 0 < observation.clone.rate_limit < MAX_RATE / 8
+
+
+def is_at_cap(observation):
+    return observation.clone and observation.clone.rate_limit == MAX_RATE
+
+
+async def start_clone(agent, **changes):
+    await agent.send_configuration(
+        REPLICA, provisioning=agent.create_clone_order(max_rate=MAX_RATE), **changes
     )
-    await shared_agent.wait_until(
-        REPLICA, lambda seen: seen.clone and 0 < seen.clone.rate_limit < max_rate / 8
+
+
+async def test_clone_slows_down_without_idle_cores(shared_agent):
+    await start_clone(shared_agent)
+    await shared_agent.wait_until(REPLICA, is_slowed)
+
+
+async def test_suspension_slows_the_clone_until_it_is_reset(agent):
+    await agent.bootstrap_primary()
+    await start_clone(agent, pacing_override=PacingOverride(mode=PacingMode.SUSPENDED))
+    await agent.wait_until(
+        REPLICA,
+        lambda seen: is_slowed(seen) and seen.limited_by and seen.limited_by.kind == LimitKind.SUSPENSION,
     )
+    await agent.send_configuration(REPLICA, pacing_override=UNSET)
+    await agent.wait_until(REPLICA, is_at_cap)
+
+
+async def test_override_expires_without_a_controller(agent):
+    await agent.bootstrap_primary()
+    override = PacingOverride(mode=PacingMode.RATE, rate=1000, expires_at=time.time() + 3600)
+    await start_clone(agent, pacing_override=override)
+    await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.rate_limit == 1000)
+    with mock.patch.object(pacing, "time", SimpleNamespace(time=lambda: override.expires_at)):
+        await agent.wait_until(REPLICA, is_at_cap)
 
 
 async def test_recovery_is_suspended_in_part_and_the_next_agent_resumes_it(shared_agent):
@@ -69,11 +97,11 @@ async def test_recovery_is_suspended_in_part_and_the_next_agent_resumes_it(share
     assert process.is_running()
 
 
-async def test_clone_that_writes_wait_for_yields_to_no_other_cluster(shared_agent):
-    agent, max_rate = shared_agent, 8 * 1024
-    await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order(max_rate=max_rate))
-    await agent.wait_until(REPLICA, lambda seen: seen.clone and 0 < seen.clone.rate_limit < max_rate / 8)
+async def test_clone_that_writes_wait_for_yields_to_no_other_cluster_and_no_override(shared_agent):
+    agent = shared_agent
+    await start_clone(agent, pacing_override=PacingOverride(mode=PacingMode.SUSPENDED))
+    await agent.wait_until(REPLICA, is_slowed)
 
-    agent.host.instances[PRIMARY].ack_waits.has_acknowledged_commits = True
+    agent.host.instances[PRIMARY].pacing.ack_waits.has_acknowledged_commits = True
 
-    await agent.wait_until(REPLICA, lambda seen: seen.clone and seen.clone.rate_limit == max_rate)
+    await agent.wait_until(REPLICA, is_at_cap)

@@ -1,19 +1,51 @@
-"""Jobs share a host's workers by priority, and the number of workers follows the idle cores."""
+"""Jobs get their grants from measured loads, and share a host's workers by priority."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
-from ackctl.agent.jobs.scheduler import JobScheduler, Priority
-from ackctl.agent.jobs.workers import adjust_worker_limit
+from ackctl.agent.jobs.scheduler import JobKind, JobScheduler
+from ackctl.agent.jobs.workers import WorkerPool
+from ackctl.agent.resources import meters
+from ackctl.agent.resources.allocator import Demand, JobLoad, Priority
+from ackctl.protocol.grant import Usage
 
 
-@pytest.mark.parametrize(
-    ("limit", "idle_core_count", "expected_limit"),
-    [(1, 0.0, 1), (2, 1.0, 1), (16, 1.0, 12), (4, 4.9, 4), (4, 6.0, 6), (12, 15.0, 16)],
-)
-def test_the_limit_follows_the_idle_cores(limit, idle_core_count, expected_limit):
-    assert adjust_worker_limit(limit, idle_core_count, core_count=16) == expected_limit
+def test_only_the_cores_of_the_affinity_are_measured(monkeypatch):
+    times = [SimpleNamespace(idle=10.0**core, iowait=0.5) for core in range(4)]
+    monkeypatch.setattr(meters.psutil, "cpu_times", lambda percpu: times)
+    monkeypatch.setattr(meters.os, "sched_getaffinity", lambda pid: {1, 2})
+    assert meters.read_idle_seconds() == (2, 111.0)
+
+
+def test_the_load_of_a_job_follows_its_usage_and_ends_with_its_reports():
+    meter = meters.JobMeter()
+    for second in range(5):
+        # The counter of CPU time restarts with the process.
+        meter.add_usage(Usage(link_size=1000 * second, cpu_seconds=0 if second else 9), second)
+    assert meter.get_load(4.5) == pytest.approx(JobLoad(core_count=0.0, rate=1000.0))
+    assert meter.get_load(4 + meters.USAGE_LIFETIME) == JobLoad()
+
+
+def test_a_new_job_takes_its_share_from_the_others_at_once(monkeypatch):
+    monkeypatch.setattr(meters, "read_idle_seconds", lambda: (16, 0.0))
+    monkeypatch.setattr(meters, "MIN_SAMPLE_INTERVAL", 1000.0)
+    scheduler = JobScheduler()
+    with scheduler.open_job(JobKind.SOURCE, Demand) as first:
+        budget = first.grant.core_count
+        with scheduler.open_job(JobKind.MEMBER, Demand) as second:
+            assert first.grant.core_count == second.grant.core_count == budget / 2
+
+
+async def test_a_worker_with_a_part_of_a_core_rests_after_each_step():
+    pool, loop = WorkerPool(), asyncio.get_running_loop()
+    pool.set_core_count(0.25)
+    async with pool.acquire_worker(0):
+        await asyncio.sleep(0.02)
+        ended_at = loop.time()
+    async with pool.acquire_worker(0):
+        assert loop.time() - ended_at >= 0.05
 
 
 async def test_a_free_worker_goes_to_the_most_urgent_job_that_still_waits():

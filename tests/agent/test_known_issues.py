@@ -10,7 +10,6 @@ from ackctl.agent.supervision import clients
 from ackctl.engines.interface import ClientSession
 from ackctl.protocol.configuration import Peer, ReplicaRole
 from tests.agent.test_gate_policy import Primary
-from tests.agent.test_tail_pacing import get_slow_fraction, simulate_shared_disk
 from tests.support.known_issues import mark_known_issue
 
 SOURCE = Peer("db-1", "127.0.0.1:1", "127.0.0.1:1")
@@ -24,19 +23,13 @@ def test_loss_of_one_of_two_required_ackers_disconnects_no_client():
     assert primary.run_until_closure(max_duration=1.5) is None
 
 
-@mark_known_issue("pacing finds the capacity of a shared disk by exceeding it")
-def test_p99_stays_under_twice_its_baseline_in_the_first_minute_on_a_shared_disk():
-    _, latencies = simulate_shared_disk(0.3, duration=60)
-    assert get_slow_fraction(latencies) < 0.01
-
-
 @mark_known_issue("a replica whose outage no controller saw keeps its role, and one that serves is not paced")
 async def test_catch_up_of_a_serving_replica_is_paced():
     settings = SimpleNamespace(paces_clones=True, translate_address=lambda address: address)
     instance = SimpleNamespace(
         cluster="db",
         host=SimpleNamespace(settings=settings),
-        last_held_set=(),
+        pacing=mock.MagicMock(),
         configuration=SimpleNamespace(is_held=False),
     )
     pacer = CatchUpPacer(instance)

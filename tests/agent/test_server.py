@@ -17,7 +17,7 @@ from ackctl.protocol.configuration import FENCED_ROLE, Bootstrap, WriteMode
 from ackctl.protocol.messages import PROTOCOL_VERSION, Configure, Report, Subscribe
 from ackctl.protocol.observation import InstanceState
 from ackctl.transport.settings import SettingsError, load_settings
-from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT
+from tests.support.agent_harness import CLUSTER, PRIMARY, REPLICA, WAIT_TIMEOUT
 from tests.support.engine_cluster import wait_until
 
 
@@ -121,19 +121,6 @@ async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agen
     reports = [msgspec.structs.replace(report, disk=None, mysqld_version="") for report in reports]
     assert Report(subscribed_clusters=("other",), protocol_version=PROTOCOL_VERSION) in reports
     assert reports.count(Report(protocol_version=PROTOCOL_VERSION)) == 2
-
-
-async def test_clone_backs_off_while_commits_wait_on_the_primary(agent):
-    await agent.create_cluster(REPLICA)
-    max_rate = 16 * 1024
-    await agent.send_configuration(SECOND_REPLICA, provisioning=agent.create_clone_order(max_rate=max_rate))
-    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.clone and seen.clone.rate_limit == max_rate)
-
-    write = await agent.start_waiting_write()
-
-    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.clone and seen.clone.rate_limit < max_rate)
-    agent.set_faults(REPLICA, lose_acks=False)
-    assert await write == "OK"
 
 
 async def test_second_agent_on_a_state_directory_is_refused(agent, tmp_path):

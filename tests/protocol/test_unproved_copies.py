@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.provisioning.throttle import get_local_feedback
+from ackctl.agent.instance.pacing import InstancePacing
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import WriteMode
 from ackctl.protocol.findings import append_suspect
@@ -156,4 +156,5 @@ def test_no_other_cluster_slows_the_comparison_that_writes_await(unproved_names)
     cluster = crash_servers(NAMES, unproved_names)
     primary = Mock(observation=replace(cluster.get_observations()["db-1"], is_gate_open=False))
     primary.state_file.current.configuration = attach_manifest(cluster.record, "db-1")
-    assert get_local_feedback(primary).has_write_outage == bool(unproved_names)
+    pacing = InstancePacing(primary.state_file, Mock(), Mock(), Mock(), lambda: primary.observation)
+    assert pacing.get_own_write_state().has_write_outage == bool(unproved_names)

@@ -2,7 +2,8 @@
 
 import asyncio
 
-from ackctl.agent.jobs.scheduler import JobScheduler, Priority
+from ackctl.agent.jobs.scheduler import JobScheduler
+from ackctl.agent.resources.allocator import Priority
 from ackctl.agent.verification.checkpoint import Checkpoint
 from ackctl.agent.verification.comparison import Comparison
 from ackctl.engines.interface import EngineError
@@ -30,7 +31,7 @@ async def compare_copies(copy, reference, primary, *tables, **options):
                 await asyncio.sleep(0.1)
 
     scheduler = JobScheduler()
-    scheduler.workers.limit = WORKER_COUNT
+    scheduler.workers.set_core_count(WORKER_COUNT)
     await get_result(scheduler.start_job("comparison", Priority.NORMAL, run_comparisons).task)
     return checkpoint.report
 

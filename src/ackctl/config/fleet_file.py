@@ -23,6 +23,7 @@ FLEET_UNITS = {
     "long_transaction_duration": DURATION,
     "max_clone_rate": RATE,
     "link_bandwidth": RATE,
+    "disk_bandwidth": RATE,
     "data_size": SIZE,
     "start_time": DURATION,
     "recovery_time": DURATION,
@@ -60,7 +61,7 @@ def convert_fleet(document: Mapping[str, Any]) -> Fleet:
     problems: list[str] = []
     for name, table in tables.hosts.items():
         try:
-            fleet.hosts[name] = convert_table(table, HostSpec, f"host {name}")
+            fleet.hosts[name] = convert_table(table, HostSpec, f"host {name}", FLEET_UNITS)
         except ValidationError as error:
             problems += error.problems
     for name, table in tables.clusters.items():

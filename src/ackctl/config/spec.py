@@ -128,3 +128,10 @@ class HostSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: Annotated[str, Meta(description="The agent's host:port.")]
     zone: str = "default"
     slots: int = 4
+    disk_bandwidth: Annotated[int | UnsetType, Meta(description="Each way. By default it is learned.")] = (
+        UNSET
+    )
+    disk_iops: Annotated[int | UnsetType, Meta(description="Each way. By default it is learned.")] = UNSET
+    link_bandwidth: Annotated[int | UnsetType, Meta(description="Each way. By default it is learned.")] = (
+        UNSET
+    )

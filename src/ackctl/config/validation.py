@@ -90,6 +90,11 @@ def _find_host_problems(name: str, host: HostSpec) -> Iterator[str]:
     if not match or not 1 <= int(match[1]) <= 65535:
         yield f"address={host.address!r} is invalid; expected the agent's host:port, such as 'db-01:7400'"
     yield from _check_range("slots", host.slots, 1, MAX_SLOT_COUNT)
+    for key in ("disk_bandwidth", "link_bandwidth"):
+        if (bandwidth := getattr(host, key)) is not UNSET:
+            yield from _check_range(key, bandwidth, 1000**2, _MAX_BYTES, "B/s")
+    if host.disk_iops is not UNSET:
+        yield from _check_range("disk_iops", host.disk_iops, 10, 10**9)
 
 
 def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = False) -> Iterator[str]:

@@ -10,6 +10,7 @@ from ackctl.config.spec import EngineSettings
 from ackctl.protocol.account_secrets import AccountSecrets
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import KeepTail, TailOrder
+from ackctl.protocol.pacing import PacingOverride
 
 
 class Version(NamedTuple):
@@ -72,7 +73,7 @@ class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     attempt: int
     donor: Peer
     primary: Peer
-    """The instance whose commit latency paces the clone."""
+    """The instance that says whether writes wait for the clone."""
     max_rate: int
     stall_timeout: float
     chain: CloneChain | None = None
@@ -89,7 +90,7 @@ class VerificationOrder(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     reference: Peer
     """The primary, or a replica of it. The comparison waits while either copy omits fsyncs."""
     primary: Peer
-    """The instance whose commit latency paces the comparison."""
+    """The instance whose log orders the snapshots."""
     tables: tuple[str, ...] = ()
     """Each is `SCHEMA.TABLE`, or `TABLE` in any schema. Empty stands for all tables."""
     includes_accounts: bool = False
@@ -294,6 +295,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """A new value makes the primary list its nondeterministic tables anew, once it is writable."""
     withholds_key_rotation: bool | UnsetType = UNSET
     """A member may share its keyring file, and a rotation on any primary would replicate to it."""
+    pacing_override: PacingOverride | UnsetType = UNSET
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     is_hold_strict: bool | UnsetType = UNSET

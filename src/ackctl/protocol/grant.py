@@ -1,76 +1,52 @@
 """What a host's allocator grants a background job, and what the job reports back.
 
-Rates are bytes per second, and None is no limit. Relays outlive their agent, so every field has a default.
+Rates are bytes per second. Relays outlive their agent, so every field has a default.
 """
 
 from msgspec import Struct
-from msgspec.structs import replace
+
+from ackctl.protocol.pacing import Limit
 
 GRANT_LIFETIME = 10.0
-MIN_EXPIRED_RATE = 8e6
-MAX_EXPIRED_RATE = 64e6
-"""A third of a core at most, at which a terabyte takes under five hours."""
-
-
-class DiskCapacity(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The limits of a whole device, for all processes together. None is unknown."""
-
-    read_bandwidth: float | None = None
-    write_bandwidth: float | None = None
-    read_iops: float | None = None
-    write_iops: float | None = None
-
-
-class DiskGrant(Struct, frozen=True, kw_only=True):
-    declared: DiskCapacity = DiskCapacity()
-    """From the fleet file. A limiter does not probe beyond these."""
-    learned: DiskCapacity = DiskCapacity()
-    """Limits that have recurred on this device. A limiter starts from these."""
-    share: float = 1.0
-    """The job's part of what the databases leave of the device's budget."""
+MIN_GRANTED_RATE = 4e6
+"""Only an operator lowers a job further. A terabyte takes three days."""
+MAX_EXPIRED_RATE = 32e6
+"""A terabyte takes nine hours."""
 
 
 class Grant(Struct, frozen=True, kw_only=True):
     is_paced: bool = True
-    """If False, no limiter of the disk or the link holds the job back."""
-    data_rate: float | None = None
-    """Of the bytes that the job reads or writes on this host. It enforces the CPU budget."""
-    link_rate: float | None = None
-    """Of the bytes on the link."""
-    disk: DiskGrant = DiskGrant()
+    """If False, the disk's limiter does not hold the job back."""
+    ignores_link_queue: bool = False
+    rate: float | None = None
+    """Of the bytes on the link. It enforces the budgets of the CPU and the link. None is no limit."""
     core_count: float = 1.0
     """The cores that the job may keep busy, for the choice of a codec and of a number of workers."""
-    limited_by: str | None = None
-    """The `Resource` that sets the lower of the two rates."""
+    limit: Limit | None = None
+    """What currently holds the job back on this host."""
+
+    @property
+    def duty_cycle(self) -> float:
+        """The part of the time for which a process that has no rate may run."""
+        return min(1.0, self.core_count)
 
 
 class Usage(Struct, frozen=True, kw_only=True):
-    """The sizes, seconds and counts are totals since the start of the job."""
+    """The sizes and seconds are totals since the start of the job."""
 
     data_size: int = 0
     link_size: int = 0
     cpu_seconds: float = 0.0
     """Of all processes of the job."""
     disk_wait_seconds: float = 0.0
-    """The time for which the disk limiter has held the job back."""
+    """The time for which the disk's limiter has held the job back."""
     link_wait_seconds: float = 0.0
-    disk_estimate: DiskCapacity = DiskCapacity()
-    """The limit that the job's disk limiter has last observed."""
-    disk_estimate_count: int = 0
-    """Rises with each observation, also of an equal limit."""
-    link_estimate: float | None = None
-    """The rate at which the link has repeatedly had a queue."""
 
 
 def expire_grant(grant: Grant) -> Grant:
     """Return what a job may use while no agent measures the host's CPUs or shares its resources."""
-    return replace(
-        grant,
-        is_paced=True,
-        data_rate=min(max(grant.data_rate or MAX_EXPIRED_RATE, MIN_EXPIRED_RATE), MAX_EXPIRED_RATE),
-        link_rate=grant.link_rate and max(grant.link_rate, MIN_EXPIRED_RATE),
-        core_count=min(grant.core_count, 1.0),
-    )
+    rate = min(max(grant.rate or MAX_EXPIRED_RATE, MIN_GRANTED_RATE), MAX_EXPIRED_RATE)
+    return Grant(rate=rate, core_count=min(grant.core_count, 1.0))
 
 
 class GrantHolder:

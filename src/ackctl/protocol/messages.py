@@ -7,6 +7,7 @@ from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity
 from ackctl.protocol.recovery.summary import RecordSummary
 
 PROTOCOL_VERSION = 5
@@ -20,6 +21,8 @@ class Subscribe(Struct, frozen=True, tag=True):
 
     added_clusters: tuple[str, ...] = ()
     removed_clusters: tuple[str, ...] = ()
+    capacity: DeclaredCapacity | None = None
+    """Of the agent's host. None if it is unchanged."""
 
 
 class Configure(Struct, frozen=True, tag=True):
@@ -61,6 +64,8 @@ class Report(Struct, frozen=True, tag=True):
     cpu_shortage: CpuShortage | None = None
     disk: HostDisk | None = None
     """None if it is unchanged."""
+    capacity: HostCapacity | None = None
+    """None if no limit is known."""
 
 
 ControllerMessage = Subscribe | Configure | StoreSummary | Watch | LogHold

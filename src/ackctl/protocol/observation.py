@@ -11,6 +11,7 @@ from ackctl.protocol.findings import SuspectTable
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
+from ackctl.protocol.pacing import Limit
 from ackctl.protocol.verification import VerificationProgress, VerificationReport
 
 
@@ -187,6 +188,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     verification: VerificationReport | None = None
     """Set while the configuration has a `VerificationOrder`, also while the server is down."""
     verification_progress: VerificationProgress | None = None
+    limited_by: Limit | None = None
+    """What holds back the clone, the catch-up or the comparison of this instance."""
     notices: tuple[Notice, ...] = ()
     """The most recent ones, oldest first."""
     suspect_tables: tuple[SuspectTable, ...] = ()
@@ -283,6 +286,7 @@ STATISTIC_FIELDS = (
     "commit_latency",
     "commit_statistics",
     "verification_progress",
+    "limited_by",
 )
 POSITION_FIELDS = ("held_set", "applied_set", "purged_set")
 """These and STATISTIC_FIELDS are the fields of an `Observation` that change while a cluster only commits."""

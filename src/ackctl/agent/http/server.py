@@ -13,10 +13,10 @@ from ackctl.agent.http.option_routes import check_options
 from ackctl.agent.http.stream import ControllerStream
 from ackctl.agent.instance.admission import ADMISSION_PATH
 from ackctl.agent.instance.instance import OPERATION_ERRORS, describe_error
+from ackctl.agent.instance.pacing import WRITE_STATE_PATH
 from ackctl.agent.leases.channel import LeaseServer
 from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest
 from ackctl.agent.provisioning.donor_keys import MASTER_KEYS_PATH, serve_master_keys
-from ackctl.agent.provisioning.throttle import FEEDBACK_PATH, get_local_feedback
 from ackctl.agent.replica.replica_monitor import CLOCK_PATH
 from ackctl.agent.supervision.host import Host
 from ackctl.agent.takeover.routes import ImportRoutes
@@ -64,12 +64,12 @@ class AgentRoutes:
             body=msgspec.json.encode(entries), content_type="application/json", headers=self._id_headers
         )
 
-    async def read_latency_feedback(self, request: web.Request) -> web.Response:
+    async def read_write_state(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
         if (instance := self._host.instances.get(name)) is None:
             return web.json_response({"error": f"instance={name} is not on this host"}, status=404)
-        feedback = get_local_feedback(instance)
-        return web.Response(body=msgspec.json.encode(feedback), content_type="application/json")
+        state = instance.pacing.get_own_write_state()
+        return web.Response(body=msgspec.json.encode(state), content_type="application/json")
 
     async def wait_for_admission(self, request: web.Request) -> web.Response:
         name = request.match_info["instance"]
@@ -121,7 +121,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_post("/v1/inventory", routes.read_inventory)
     application.router.add_get(ADMISSION_PATH, routes.wait_for_admission)
     application.router.add_get(CLOCK_PATH, routes.read_clock)
-    application.router.add_get(FEEDBACK_PATH, routes.read_latency_feedback)
+    application.router.add_get(WRITE_STATE_PATH, routes.read_write_state)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
     application.router.add_post(MASTER_KEYS_PATH, functools.partial(serve_master_keys, host.instances))
     LeaseServer(host.leases.answer_request).add_routes(application)

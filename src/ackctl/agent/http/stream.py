@@ -100,6 +100,8 @@ class ControllerStream:
 
     def _handle_message(self, message: ControllerMessage) -> None:
         if isinstance(message, Subscribe):
+            if message.capacity:
+                self._host.jobs.declared_capacity = message.capacity
             added_clusters = set(message.added_clusters)
             self._clusters.difference_update(message.removed_clusters)
             self._clusters.update(added_clusters)
@@ -137,6 +139,7 @@ class ControllerStream:
                     protocol_version=PROTOCOL_VERSION,
                     mysqld_version=self._host.mysqld_version.value,
                     cpu_shortage=self._host.cpu.shortage,
+                    capacity=self._host.jobs.get_capacity(),
                     disk=None if self._host.disk.report is self._sent_disk else self._host.disk.report,
                 )
                 self._sent_disk = self._host.disk.report

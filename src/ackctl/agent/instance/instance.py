@@ -20,16 +20,17 @@ from ackctl.agent.instance.bases import BasisStore
 from ackctl.agent.instance.clone_timer import CloneTimer
 from ackctl.agent.instance.compression_sampler import CompressionSampler
 from ackctl.agent.instance.log_directories import LogDirectories
+from ackctl.agent.instance.pacing import InstancePacing
 from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.agent.instance.reported_texts import append_notice, mask_control_characters, mask_report
 from ackctl.agent.instance.retained_directory import RetainedDirectory
 from ackctl.agent.instance.start_tracker import StartTracker
 from ackctl.agent.instance.state_file import StateFile
 from ackctl.agent.instance.watches import WatchList
+from ackctl.agent.jobs.scheduler import JobScheduler
 from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.peers import PeerClient
 from ackctl.agent.resources.deletion import DeletionPacer
-from ackctl.agent.resources.latency import AckWaitHistory
 from ackctl.agent.resources.relay_process import stop_relays
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.timing import RATE_WINDOW, wait_for_event
@@ -78,6 +79,7 @@ class HostServices:
     allocate_port: Callable[[], int]
     list_instances: Callable[[], Iterable["Instance"]]
     deletion_pacer: DeletionPacer
+    jobs: JobScheduler
     push_observation: Callable[[Observation], None]
     is_controller_connected: Callable[[], bool]
     probe_controllers: Callable[[str], bool]
@@ -115,7 +117,9 @@ class Instance:
             self.engine = self._create_engine(create_instance_context(state_file, host.settings))
         self.watches = WatchList()
         self.admissions = AdmissionList()
-        self.ack_waits = AckWaitHistory()
+        self.pacing = InstancePacing(
+            state_file, host.settings, host.peers, host.jobs, lambda: self.observation
+        )
         self.clone_timer: CloneTimer | None = None
         self.bases = BasisStore(state_file.directory / "bases", host.deletion_pacer)
         self.log_directories = LogDirectories(
@@ -422,6 +426,7 @@ class Instance:
             clone_timing=stored.clone_timing,
             verification=self._get_verification(state, fields.get("incarnation")),
             verification_progress=self._verification_progress,
+            limited_by=self.pacing.get_limit(),
             **fields,
         )
 

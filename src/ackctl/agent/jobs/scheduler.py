@@ -1,27 +1,42 @@
-"""The background jobs of a host."""
+"""The background jobs of a host, and the loop that renews their grants."""
 
 import asyncio
 import collections
+import contextlib
 import time
-from collections.abc import Callable, Coroutine
-from contextlib import AbstractAsyncContextManager
-from enum import IntEnum
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from enum import Enum
 from typing import Any
 
 import structlog
 
 from ackctl.agent.jobs.workers import WorkerPool
+from ackctl.agent.resources.allocator import Demand, Direction, Priority, allocate_resources
+from ackctl.agent.resources.meters import HostMeter, JobMeter
+from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.grant import Grant, Usage
+from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity, Limit
 
 RATE_WINDOW = 30.0
 BLOCKER_DELAY = 3.0
 """A failed step that is repeated with success within this time is not reported."""
+ALLOCATION_INTERVAL = 0.25
 
 
-class Priority(IntEnum):
-    URGENT = 0
-    """An operation on a cluster is blocked until the job ends."""
-    NORMAL = 1
+class JobKind(Enum):
+    SOURCE = "source"
+    MEMBER = "member"
+    PAGE_CHECK = "page_check"
+    FIRST_START = "first_start"
+    CATCH_UP = "catch_up"
+    VERIFICATION = "verification"
+
+
+_DIRECTIONS = {
+    JobKind.SOURCE: Direction.SEND,
+    JobKind.MEMBER: Direction.RECEIVE,
+    JobKind.CATCH_UP: Direction.RECEIVE,
+}
 
 
 class Progress:
@@ -56,24 +71,67 @@ class Progress:
         return max(0.0, (self.completed_size - start_size) / (now - start_time)) if now > start_time else 0.0
 
 
-JobFunction = Callable[["Job"], Coroutine[Any, Any, None]]
-
-
 class Job:
-    def __init__(self, name: str, priority: Priority, workers: WorkerPool, function: JobFunction) -> None:
-        self.name = name
+    def __init__(self, kind: JobKind, priority: Priority, create_demand: Callable[[], Demand]) -> None:
+        """`create_demand` gives what the job's cluster and operator need."""
+        self.kind = kind
         self.priority = priority
-        self.progress = Progress()
         self.grant = Grant()
-        """The scheduler replaces this."""
-        self.usage = Usage()
-        """The job replaces this."""
+        self.min_rate_factor = 0.0
+        """The job must be granted this multiple of its recent rate, or it would never finish."""
+        self.chain_limit: Limit | None = None
+        """What limits the stream that the job shares with other hosts."""
+        self._create_demand = create_demand
+        self._meter = JobMeter()
+
+    def report_usage(self, usage: Usage) -> None:
+        """Call about twice a second."""
+        self._meter.add_usage(usage, time.monotonic())
+
+    def measure_demand(self) -> Demand:
+        demand, load = self._create_demand(), self._meter.get_load(time.monotonic())
+        return demand._replace(
+            priority=min(demand.priority, self.priority),
+            direction=_DIRECTIONS.get(self.kind),
+            min_rate=self.min_rate_factor * load.rate,
+            load=load,
+        )
+
+
+JobFunction = Callable[["WorkerJob"], Coroutine[Any, Any, None]]
+
+
+class WorkerJob(Job):
+    """A task whose steps run in a database. Each step counts as one busy core."""
+
+    def __init__(
+        self,
+        name: str,
+        priority: Priority,
+        create_demand: Callable[[], Demand],
+        workers: WorkerPool,
+        function: JobFunction,
+    ) -> None:
+        super().__init__(JobKind.VERIFICATION, priority, create_demand)
+        self.name = name
+        self.progress = Progress()
         self._workers = workers
+        self._step_seconds = 0.0
         self.task = asyncio.create_task(function(self), name=name)
 
-    def acquire_worker(self) -> AbstractAsyncContextManager[None]:
+    @contextlib.asynccontextmanager
+    async def acquire_worker(self) -> AsyncIterator[None]:
         """Enclose each step that keeps a core or a disk of this host busy."""
-        return self._workers.acquire_worker(self.priority)
+        async with self._workers.acquire_worker(self.priority):
+            started_at = time.monotonic()
+            try:
+                yield
+            finally:
+                self._step_seconds += time.monotonic() - started_at
+
+    def measure_demand(self) -> Demand:
+        self.report_usage(Usage(cpu_seconds=self._step_seconds))
+        return super().measure_demand()
 
     def cancel(self) -> None:
         self.task.cancel()
@@ -82,23 +140,75 @@ class Job:
 class JobScheduler:
     def __init__(self) -> None:
         self.workers = WorkerPool()
-        self._jobs: set[Job] = set()
+        self.declared_capacity = DeclaredCapacity()
+        self._jobs: list[Job] = []
+        self._has_job = asyncio.Event()
+        self._meter = HostMeter()
 
-    def start_job(self, name: str, priority: Priority, function: JobFunction) -> Job:
-        self._jobs.add(job := Job(name, priority, self.workers, function))
-        job.task.add_done_callback(lambda _: self._remove_job(job))
+    def get_capacity(self) -> HostCapacity | None:
+        declared = self.declared_capacity
+        capacity = HostCapacity(
+            disk_read_bandwidth=declared.disk_bandwidth,
+            disk_write_bandwidth=declared.disk_bandwidth,
+            disk_read_iops=declared.disk_iops,
+            disk_write_iops=declared.disk_iops,
+            link_bandwidth=declared.link_bandwidth,
+        )
+        return None if capacity == HostCapacity() else capacity
+
+    @contextlib.contextmanager
+    def open_job(self, kind: JobKind, create_demand: Callable[[], Demand]) -> Iterator[Job]:
+        self._add_job(job := Job(kind, Priority.NORMAL, create_demand))
+        try:
+            yield job
+        finally:
+            self._jobs.remove(job)
+
+    def start_job(
+        self,
+        name: str,
+        priority: Priority,
+        function: JobFunction,
+        create_demand: Callable[[], Demand] = Demand,
+    ) -> WorkerJob:
+        self._add_job(job := WorkerJob(name, priority, create_demand, self.workers, function))
+        job.task.add_done_callback(lambda _: self._end_job(job))
         return job
 
-    def _remove_job(self, job: Job) -> None:
+    def _add_job(self, job: Job) -> None:
+        if not self._jobs:
+            self._meter = HostMeter()  # The load since the last job is no longer current.
+        self._jobs.append(job)
+        self._has_job.set()
+        self._renew_grants()
+
+    def _end_job(self, job: WorkerJob) -> None:
         self._jobs.remove(job)
         if not job.task.cancelled() and (error := job.task.exception()):
             structlog.get_logger().error("job_failed", job=job.name, exc_info=error)
 
+    def _renew_grants(self) -> None:
+        load = self._meter.measure_load(self.declared_capacity.link_bandwidth, time.monotonic())
+        grants = allocate_resources(load, [job.measure_demand() for job in self._jobs])
+        for job, grant in zip(self._jobs, grants, strict=True):
+            job.grant = grant
+
+    def _list_worker_jobs(self) -> list[WorkerJob]:
+        return [job for job in self._jobs if isinstance(job, WorkerJob)]
+
     async def run(self) -> None:
-        """Its cancellation cancels every job, and waits for their ends."""
+        """Its cancellation cancels every task, and waits for their ends."""
         try:
-            await self.workers.adjust_limit_forever()
+            while True:
+                if not self._jobs:
+                    self._has_job.clear()
+                    await self._has_job.wait()
+                self._renew_grants()
+                self.workers.set_core_count(
+                    sum(job.grant.core_count for job in self._list_worker_jobs()) or 1
+                )
+                await asyncio.sleep(align_poll_interval(ALLOCATION_INTERVAL))
         finally:
-            for job in self._jobs:
+            for job in self._list_worker_jobs():
                 job.cancel()
-            await asyncio.gather(*(job.task for job in self._jobs), return_exceptions=True)
+            await asyncio.gather(*(job.task for job in self._list_worker_jobs()), return_exceptions=True)

@@ -1,64 +1,21 @@
-"""Paces a replica's catch-up by the primary's commit latency (journal/decisions/catch-up.md)."""
+"""Paces a replica's catch-up by its grant and by the link's queue (journal/decisions/catch-up.md)."""
 
 import asyncio
 import contextlib
-import math
 import time
 
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.provisioning.throttle import Throttle
+from ackctl.agent.jobs.scheduler import Job, JobKind
 from ackctl.agent.replica.source import LocalPeer
-from ackctl.agent.resources.latency import LatencyFeedback, LatencyState
+from ackctl.agent.resources.meters import SmoothedRates, read_cpu_seconds
 from ackctl.agent.resources.window_proxy import WindowProxy
-from ackctl.agent.timing import RATE_WINDOW, RateMeter
+from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
-from ackctl.relay.rate_law import MAX_GROWTH
+from ackctl.protocol.grant import Usage
 
-START_SHARE = 1 / 32
-MIN_BACKLOG_DURATION = 1.0
-"""Seconds of commits. A receiver with less is current, within the age of the two positions."""
-MIN_RECEIVE_RATE_FACTOR = 1.25
-"""A receiver below this multiple of the commit rate does not back off."""
-MIN_SLOW_RECEIVE_RATE_FACTOR = 1.05
-"""Only a receiver below this multiple is accelerated while commits are slow."""
-
-
-class CatchUpThrottle(Throttle):
-    """Keeps the receiver faster than the primary's commits, whatever their latency, so that it finishes."""
-
-    def __init__(self, instance: Instance) -> None:
-        # In repeated pauses of several seconds, the backlog would grow.
-        super().__init__(instance, START_SHARE, can_pause_for_tail=False)
-        self.is_paused = False
-        self._receive_meter = RateMeter()
-        self._measured_at = math.inf
-        """The meter has no rate before this time."""
-
-    def _apply_feedback(self, feedback_by_cluster: dict[str, LatencyFeedback]) -> None:
-        controller, previous_share = self._controller, self._controller.law.rate
-        super()._apply_feedback(feedback_by_cluster)
-        feedback, held_count = (
-            feedback_by_cluster.get(self._instance.cluster),
-            len(self._instance.last_held_set),
-        )
-        self._receive_meter.add_sample(now := time.monotonic(), held_count)
-        self._measured_at = min(self._measured_at, now + RATE_WINDOW)
-        if feedback and feedback.state is not LatencyState.IDLE:
-            if feedback.transaction_count - held_count < MIN_BACKLOG_DURATION * feedback.commit_rate:
-                controller.is_paused = False
-            min_rate = MIN_RECEIVE_RATE_FACTOR * feedback.commit_rate
-            if now >= self._measured_at and self._receive_meter.rate < min_rate:
-                is_gaining = self._receive_meter.rate >= MIN_SLOW_RECEIVE_RATE_FACTOR * feedback.commit_rate
-                keeps_share = is_gaining and any(map(_is_slow, feedback_by_cluster.values()))
-                controller.raise_share(previous_share * (1 if keeps_share else 1 + MAX_GROWTH))
-        self.is_paused = controller.is_paused and not self._has_write_outage
-
-
-def _is_slow(feedback: LatencyFeedback) -> bool:
-    states = {feedback.state, (feedback.tail or feedback).state}
-    return not states <= {LatencyState.IDLE, LatencyState.NORMAL}
+POLL_INTERVAL = 0.5
 
 
 class CatchUpPacer:
@@ -90,16 +47,23 @@ class CatchUpPacer:
         self._exit_stack.close()
 
     async def _start_proxy(self, source: Peer) -> LocalPeer:
-        throttle = CatchUpThrottle(self._instance)
+        job = self._exit_stack.enter_context(self._instance.pacing.open_job(JobKind.CATCH_UP))
         upstream_address = self._instance.host.settings.translate_address(source.address)
-        proxy = WindowProxy(upstream_address, throttle.get_share, lambda: throttle.is_paused)
-
-        async def run_throttle() -> None:
-            """An engine takes seconds to start its receiver. An idle window would grow to its maximum."""
-            await proxy.has_stream.wait()
-            await throttle.run()
-
+        proxy = WindowProxy(upstream_address, lambda: job.grant)
         address = await proxy.start_listening()
         self._exit_stack.callback(proxy.close)
-        self._exit_stack.callback(asyncio.create_task(run_throttle()).cancel)
+        self._exit_stack.callback(asyncio.create_task(self._report_progress(job, proxy)).cancel)
         return LocalPeer(source.instance, address, source.agent_address)
+
+    async def _report_progress(self, job: Job, proxy: WindowProxy) -> None:
+        instance, receive_rates = self._instance, SmoothedRates()
+        while True:
+            await asyncio.sleep(align_poll_interval(POLL_INTERVAL))
+            cpu_seconds = read_cpu_seconds(instance.engine.find_process())
+            job.report_usage(Usage(link_size=proxy.received_size, cpu_seconds=cpu_seconds))
+            held_count, primary = len(instance.last_held_set), instance.pacing.write_state
+            if proxy.received_size and (rates := receive_rates.add_totals((held_count,), time.monotonic())):
+                proxy.window.add_progress(
+                    rates[0], primary.commit_rate, primary.transaction_count - held_count
+                )
+                job.min_rate_factor = proxy.window.min_rate_factor

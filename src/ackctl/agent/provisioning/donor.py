@@ -1,4 +1,4 @@
-"""Runs the source relays of an instance on the request of its recipients' agents, and throttles them."""
+"""Runs the source relays of an instance on the request of its recipients' agents, and renews their grants."""
 
 import asyncio
 import shutil
@@ -9,21 +9,21 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.provisioning.throttle import CLONE_START_SHARE, Throttle
+from ackctl.agent.jobs.relay_job import RelayJob
+from ackctl.agent.jobs.scheduler import JobKind
 from ackctl.agent.resources.relay_process import (
     SOURCE_DIRECTORY_PREFIX,
     RelayProcess,
     derive_credentials,
     list_relays,
 )
-from ackctl.agent.timing import align_poll_interval, wait_for_event
+from ackctl.agent.timing import align_poll_interval
 from ackctl.engines.interface import EngineError
 from ackctl.relay.messages import RelayLimits, RelaySettings, RelayUpdate
-from ackctl.relay.tasks import run_until_first_exit
 from ackctl.transport.addresses import format_address, get_local_host
 
 SOURCE_PATH = "/v1/instances/{instance}/clone-source"
-RELAY_POLL_INTERVAL = 1.0
+RELAY_POLL_INTERVAL = 0.5
 MAX_ENDED_RELAY_COUNT = 16
 """The directory of an ended relay keeps a late request from starting its chain again."""
 
@@ -63,7 +63,7 @@ class CloneSources:
     def __init__(self, instance: Instance) -> None:
         self._instance = instance
         self._directory = instance.engine.context.runtime_directory
-        self._needs_update = asyncio.Event()
+        self._has_new_relay = asyncio.Event()
 
     async def ensure_relay(self, request: SourceRequest) -> str:
         """Start the chain's source or update its limits, and return its address."""
@@ -78,7 +78,7 @@ class CloneSources:
             context = instance.engine.context
             address = format_address(get_local_host(context.bind_host), context.port)
             start_relay(instance, relay, request, address, is_member=False)
-            self._needs_update.set()
+            self._has_new_relay.set()
         else:
             status = await relay.exchange_update(RelayUpdate(request.limits))
             if not relay.is_running():
@@ -87,22 +87,23 @@ class CloneSources:
                 )
         return relay.read_settings().peer_address
 
-    async def throttle_forever(self) -> None:
-        while True:
-            self._needs_update.clear()
-            if self._list_running_relays():
-                throttle = Throttle(self._instance, CLONE_START_SHARE)
-                await run_until_first_exit(
-                    throttle.run(self._needs_update.set), self._apply_throttle(throttle)
-                )
-            await self._needs_update.wait()
+    async def renew_grants_forever(self) -> None:
+        tasks: dict[Path, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as task_group:
+            while True:
+                self._has_new_relay.clear()
+                tasks = {directory: task for directory, task in tasks.items() if not task.done()}
+                for relay in self._list_running_relays():
+                    if relay.directory not in tasks:
+                        tasks[relay.directory] = task_group.create_task(self._renew_grant(relay))
+                await self._has_new_relay.wait()
 
-    async def _apply_throttle(self, throttle: Throttle) -> None:
-        while relays := self._list_running_relays():
-            self._needs_update.clear()
-            for relay in relays:
-                await relay.exchange_update(RelayUpdate(share=throttle.get_share()))
-            await wait_for_event(self._needs_update, align_poll_interval(RELAY_POLL_INTERVAL))
+    async def _renew_grant(self, relay: RelayProcess) -> None:
+        with self._instance.pacing.open_job(JobKind.SOURCE) as job:
+            relay_job = RelayJob(job, relay)
+            while relay.is_running():
+                await relay_job.exchange_update()
+                await asyncio.sleep(align_poll_interval(RELAY_POLL_INTERVAL))
 
     def _list_running_relays(self) -> list[RelayProcess]:
         return [

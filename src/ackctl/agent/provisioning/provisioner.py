@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from ackctl.agent.instance.clone_timer import CloneTimer, CopyMeter
 from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
+from ackctl.agent.jobs.scheduler import Job, JobKind
 from ackctl.agent.provisioning.clone_check import find_clone_damage
 from ackctl.agent.provisioning.donor_keys import match_donor_keyring
 from ackctl.agent.provisioning.recipient import ChainMembership
-from ackctl.agent.provisioning.throttle import CLONE_START_SHARE, Throttle
 from ackctl.agent.resources.cpu_priority import lower_cpu_priority
 from ackctl.agent.resources.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
 from ackctl.agent.timing import align_poll_interval, get_wait_poll_interval
@@ -81,7 +81,8 @@ async def provision_instance(instance: Instance) -> None:
         await instance.wait_for_wakeup(None)
     else:
         try:
-            await CloneAttempt(instance, order).run()
+            with instance.pacing.open_job(JobKind.MEMBER) as job:
+                await CloneAttempt(instance, order, job).run()
         except OPERATION_ERRORS as error:
             instance.log.warning("clone_failed", attempt=order.attempt, error=describe_error(error))
             instance.advance_provisioning(AttemptFailed(describe_error(error)))
@@ -155,11 +156,10 @@ async def _initialize_data(instance: Instance, attempt: int, *, is_first_copy: b
 
 
 class CloneAttempt:
-    def __init__(self, instance: Instance, order: CloneOrder) -> None:
+    def __init__(self, instance: Instance, order: CloneOrder, job: Job) -> None:
         self._instance = instance
         self._order = order
-        self._throttle = Throttle(instance, CLONE_START_SHARE)
-        self._chain = ChainMembership(instance, order)
+        self._chain = ChainMembership(instance, order, job)
         self._copy_meter = CopyMeter(time.monotonic())
         self._status = CloneStatus(copied_bytes=0, total_bytes=0)
         self._progress: ActivityProgress | None = None
@@ -180,17 +180,13 @@ class CloneAttempt:
             )
             await _initialize_data(instance, self._order.attempt, is_first_copy=False)
             await _store_event(instance, ProvisioningEvent.INITIALIZED)
-        await run_until_first_exit(
-            self._supervise_clone(),
-            self._throttle.run(instance.wake_up),
-            self._chain.request_source_forever(),
-        )
+        await run_until_first_exit(self._supervise_clone(), self._chain.request_source_forever())
 
     async def _supervise_clone(self) -> None:
         """A stall is only reported: the planner decides whether another clone would be ready sooner."""
         instance, started_at = self._instance, time.monotonic()
         while self._refresh_order() and not _is_copy_complete(instance):
-            await self._chain.update_relay(self._throttle.get_share())
+            await self._chain.update_relay()
             if not instance.has_process():
                 if _is_copy_complete(instance):
                     return
@@ -208,7 +204,7 @@ class CloneAttempt:
             else:
                 if status.error:
                     # The engine reports only a closed connection, and its relay knows the cause.
-                    await self._chain.update_relay(self._throttle.get_share())
+                    await self._chain.update_relay()
                 if not status.is_complete:
                     self._raise_for_failure(self._chain.get_error(), status.error)
                 self._publish_progress(self._create_sample(status))

@@ -6,18 +6,21 @@ import time
 import msgspec
 
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.jobs.relay_job import RelayJob
+from ackctl.agent.jobs.scheduler import Job
 from ackctl.agent.peers import PeerError, PeerRefusalError
 from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest, start_relay
+from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
 from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
-from ackctl.relay.messages import RelayLimits, RelayStatus, RelayUpdate
+from ackctl.relay.messages import RelayLimits, RelayStatus
 
 REQUEST_TIMEOUT = 5.0
 REQUEST_INTERVAL = 1.0
 
 
 class ChainMembership:
-    def __init__(self, instance: Instance, order: CloneOrder) -> None:
+    def __init__(self, instance: Instance, order: CloneOrder, job: Job) -> None:
         self.status = RelayStatus()
         self._source_error: str | None = None
         """Why the donor's agent cannot serve the chain."""
@@ -25,6 +28,7 @@ class ChainMembership:
         self._donor = order.donor
         self._request = self._create_request(order)
         self._relay = RelayProcess(instance.engine.context.runtime_directory, MEMBER_DIRECTORY_NAME)
+        self._relay_job = RelayJob(job, self._relay)
         self._has_new_request = asyncio.Event()
         self._needs_source = asyncio.Event()
         self._source_address: str | None = None
@@ -66,11 +70,11 @@ class ChainMembership:
             )
         return self._relay.read_settings().engine_address
 
-    async def update_relay(self, share: float) -> None:
+    async def update_relay(self) -> None:
         if self.has_relay():
             self._needs_source.set()
-            update = RelayUpdate(self._request.limits, share)
-            status = await self._relay.exchange_update(update)
+            cpu_seconds = read_cpu_seconds(self._instance.engine.find_process())
+            status = await self._relay_job.exchange_update(self._request.limits, cpu_seconds)
             self.status = status or self.status
             if status and not status.is_source_silent:
                 self._unanswered_since = None

@@ -9,10 +9,9 @@ import contextlib
 import psutil
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.provisioning.throttle import Throttle
+from ackctl.agent.jobs.scheduler import Job, JobKind
 from ackctl.protocol.configuration import CloneOrder, Lifecycle
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
-from ackctl.relay.tasks import run_until_first_exit
 
 PERIOD = 0.02
 PHASE_POLL_INTERVAL = 0.25
@@ -35,9 +34,9 @@ async def pace_first_start(instance: Instance) -> None:
         not in (ProvisioningPhase.CATCHING_UP, ProvisioningPhase.READY)
     ):
         if _is_starting(instance):
-            throttle = Throttle(instance, start_share=1.0)
             try:
-                await run_until_first_exit(throttle.run(), _run_duty_cycle(instance, throttle))
+                with instance.pacing.open_job(JobKind.FIRST_START) as job:
+                    await _run_duty_cycle(instance, job)
             finally:
                 _resume_process(instance)
         await asyncio.sleep(PHASE_POLL_INTERVAL)
@@ -45,22 +44,22 @@ async def pace_first_start(instance: Instance) -> None:
 
 async def pace_clone_check(instance: Instance, pid: int) -> None:
     """Return when the process has exited. A caller that cancels this must kill the process."""
-    throttle = Throttle(instance, start_share=1.0)
     path = instance.engine.context.runtime_directory / CHECK_MARKER_FILE
 
-    async def run_duty_cycle() -> None:
+    async def run_duty_cycle(job: Job) -> None:
         with contextlib.suppress(psutil.Error, OSError):
             process = psutil.Process(pid)
             path.write_text(str(pid))
             while process.is_running():
-                if (share := max(MIN_CHECK_SHARE, throttle.get_share())) < 1:
+                if (share := max(MIN_CHECK_SHARE, job.grant.duty_cycle)) < 1:
                     process.suspend()
                     await asyncio.sleep(CHECK_RUN_DURATION * (1 / share - 1))
                     process.resume()
                 await asyncio.sleep(CHECK_RUN_DURATION if share < 1 else PERIOD)
 
     try:
-        await run_until_first_exit(throttle.run(), run_duty_cycle())
+        with instance.pacing.open_job(JobKind.PAGE_CHECK) as job:
+            await run_duty_cycle(job)
     finally:
         path.unlink(missing_ok=True)
 
@@ -83,10 +82,11 @@ def _is_starting(instance: Instance) -> bool:
     )
 
 
-async def _run_duty_cycle(instance: Instance, throttle: Throttle) -> None:
+async def _run_duty_cycle(instance: Instance, job: Job) -> None:
     while _is_starting(instance):
-        share = max(MIN_RUNNING_SHARE, throttle.get_share())
-        if share < 1 and (process := instance.engine.find_process()):
+        share = max(MIN_RUNNING_SHARE, job.grant.duty_cycle)
+        is_shared = any(other.cluster != instance.cluster for other in instance.host.list_instances())
+        if share < 1 and is_shared and (process := instance.engine.find_process()):
             with contextlib.suppress(psutil.Error, OSError):
                 if not (path := instance.engine.context.runtime_directory / MARKER_FILE).exists():
                     path.touch()

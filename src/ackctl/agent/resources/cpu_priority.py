@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.agent.resources.meters import read_idle_seconds
 from ackctl.engines.process_identity import BOOT_ID_PATH
 from ackctl.protocol.messages import CpuShortage
 
@@ -59,9 +60,10 @@ class CpuMonitor:
         self._shortage_percent = shortage_percent
 
     async def poll_forever(self) -> None:
-        psutil.cpu_percent()
         while True:
+            started_at, (_, start_seconds) = time.monotonic(), read_idle_seconds()
             await asyncio.sleep(SAMPLE_INTERVAL)
-            self.shortage = assess_cpu_usage(
-                psutil.cpu_percent(), self._shortage_percent, os.cpu_count() or 1
-            )
+            core_count, idle_seconds = read_idle_seconds()
+            idle_share = (idle_seconds - start_seconds) / (time.monotonic() - started_at) / core_count
+            busy_percent = 100 * (1 - max(0.0, idle_share))
+            self.shortage = assess_cpu_usage(busy_percent, self._shortage_percent, core_count)

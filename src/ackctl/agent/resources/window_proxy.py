@@ -10,25 +10,20 @@ import socket
 import struct
 from collections.abc import Callable
 
+from ackctl.agent.resources.catch_up_window import LONG_ROUND_TRIP_TIME, MAX_WINDOW_SIZE, CatchUpWindow
 from ackctl.engines.clone_stream import write_bytes
+from ackctl.protocol.grant import Grant
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import format_address, parse_address
 
-MAX_WINDOW_SIZE = 192 * 1024
-"""Within the receive buffer that Linux grants by default (net.core.rmem_max)."""
-MIN_WINDOW_SIZE = 3 * 1024
-LONG_ROUND_TRIP_TIME = 0.004
-"""On a longer path the largest window grows with the round trip, so that it still permits 49 MB/s."""
 ROUND_TRIP_TIME_FIELD = struct.Struct("=68xI")
 """`tcpi_rtt` of Linux's `struct tcp_info`, in microseconds."""
 MAX_SEGMENT_SIZE = 1400
 """A sender whose segment exceeds the window sends only when its persist timer fires."""
-MIN_ROUND_TRIP_TIME = 0.002
-"""One window is read in this time at most. On a shorter path even the smallest would limit no CPU or disk."""
+MAX_RATE = 98e6
+"""The proxy shares the agent's event loop."""
+MIN_RATE = 64e3
 MAX_BURST_DURATION = 0.01
-PAUSE_POLL_INTERVAL = 0.02
-MIN_STREAM_SIZE = 32 * 1024
-"""More than the replies to a TLS handshake and a login."""
 
 
 def read_round_trip_time(connection: socket.socket) -> float:
@@ -39,19 +34,11 @@ def read_round_trip_time(connection: socket.socket) -> float:
 class WindowProxy:
     _server: asyncio.Server
 
-    def __init__(
-        self,
-        upstream_address: str,
-        get_share: Callable[[], float],
-        is_paused: Callable[[], bool] = lambda: False,
-    ) -> None:
-        """`get_share` returns the current window as a part of `MAX_WINDOW_SIZE`."""
-        self.has_stream = asyncio.Event()
-        """Set once a connection has carried `MIN_STREAM_SIZE` bytes."""
+    def __init__(self, upstream_address: str, get_grant: Callable[[], Grant]) -> None:
+        self.window = CatchUpWindow()
+        self.received_size = 0
         self._upstream_address = upstream_address
-        self._get_share = get_share
-        self._is_paused = is_paused
-        self._window_factor = 1.0
+        self._get_grant = get_grant
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def start_listening(self) -> str:
@@ -82,21 +69,19 @@ class WindowProxy:
             raise EOFError
 
         async def forward_replies(upstream: socket.socket) -> None:
-            read_at, total_size = loop.time(), 0
+            read_at = loop.time()
             while data := await loop.sock_recv(
-                upstream,
-                MAX_SEGMENT_SIZE if self._is_paused() else min(MAX_WINDOW_SIZE, self._get_window_size()),
+                upstream, min(MAX_WINDOW_SIZE, int(self._get_rate() * MAX_BURST_DURATION))
             ):
+                self.received_size += len(data)
+                self.window.add_delivery(self.received_size, loop.time())
                 # The kernel resets the limit whenever it revises its estimate of the buffer's overhead.
                 self._limit_window(upstream)
-                if (total_size := total_size + len(data)) >= MIN_STREAM_SIZE:
-                    self.has_stream.set()
                 write_bytes(writer, data)
                 await writer.drain()
-                duration = MIN_ROUND_TRIP_TIME * len(data) / (MAX_WINDOW_SIZE * self._get_share())
-                read_at = max(read_at, loop.time() - MAX_BURST_DURATION) + duration
+                read_at = max(read_at, loop.time() - MAX_BURST_DURATION) + len(data) / self._get_rate()
                 # Neither call above yields while data is ready, which would starve the agent.
-                await asyncio.sleep(PAUSE_POLL_INTERVAL if self._is_paused() else read_at - loop.time())
+                await asyncio.sleep(read_at - loop.time())
             raise EOFError
 
         try:
@@ -118,8 +103,8 @@ class WindowProxy:
                     upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_SIZE)
                     await loop.sock_connect(upstream, address)
-                    self._window_factor = max(1.0, read_round_trip_time(upstream) / LONG_ROUND_TRIP_TIME)
-                    if self._window_factor == 1:
+                    self.window.round_trip_time = read_round_trip_time(upstream)
+                    if self.window.round_trip_time <= LONG_ROUND_TRIP_TIME:
                         # This turns off the kernel's own tuning, which alone can exceed net.core.rmem_max.
                         upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAX_WINDOW_SIZE)
                     self._limit_window(upstream)
@@ -127,11 +112,11 @@ class WindowProxy:
                     return upstream
         raise ConnectionError(f"cannot connect to upstream_address={self._upstream_address}")
 
-    def _get_window_size(self) -> int:
-        """The factor hardly affects a low share, because a queue can have prolonged the round trip."""
-        share = self._get_share()
-        return max(MIN_WINDOW_SIZE, int(MAX_WINDOW_SIZE * share * self._window_factor**share))
+    def _get_rate(self) -> float:
+        return min(max(self._get_grant().rate or MAX_RATE, MIN_RATE), MAX_RATE)
 
     def _limit_window(self, upstream: socket.socket) -> None:
-        if hasattr(socket, "TCP_WINDOW_CLAMP"):
-            upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, self._get_window_size())
+        size = self.window.get_size()
+        if self._get_grant().ignores_link_queue:
+            size = max(size, MAX_WINDOW_SIZE)
+        upstream.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, size)

@@ -71,6 +71,7 @@ class Host:
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self.cpu = CpuMonitor(settings.cpu_shortage_percent)
+        self.jobs = JobScheduler()
         peers = PeerClient(settings, http_session)
         self.leases = LeaseExchange(peers)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
@@ -82,6 +83,7 @@ class Host:
             allocate_port=self._allocate_port,
             list_instances=lambda: self.instances.values(),
             deletion_pacer=deletion_pacer,
+            jobs=self.jobs,
             push_observation=self._push_observation,
             is_controller_connected=lambda: bool(self.controller_probes),
             probe_controllers=self._probe_controllers,
@@ -90,7 +92,6 @@ class Host:
         self._tasks: set[asyncio.Task[None]] = set()
         self._instance_tasks: dict[str, list[asyncio.Task[None]]] = {}
         self._pool_contexts: dict[str, contextvars.Context] = {}
-        self.jobs = JobScheduler()
         self._verifiers: dict[str, Verifier] = {}
         self.clone_sources: dict[str, CloneSources] = {}
         self.instances: dict[str, Instance] = {}
@@ -230,7 +231,8 @@ class Host:
         self.clone_sources[instance.name] = sources = CloneSources(instance)
         self._pool_contexts[instance.name] = create_pool_context()
         coroutines = (
-            sources.throttle_forever(),
+            sources.renew_grants_forever(),
+            instance.pacing.poll_primary_forever(),
             pace_first_start(instance),
             maintain_bases(instance, lambda: self.disk.report),
             Supervisor(instance).run(),

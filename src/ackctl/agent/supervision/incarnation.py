@@ -428,7 +428,7 @@ class IncarnationMonitor:
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
-            instance.ack_waits.add_status(status, now)
+            instance.pacing.ack_waits.add_status(status, now)
             self._commit_meter = self._commit_meter or CommitMeter()
             role_fields = {
                 "ack_count": status.ack_count,
@@ -438,7 +438,7 @@ class IncarnationMonitor:
                 "late_replicas": self._gate.late_replicas,
                 "is_allow_list_deferred": self._backup_wait.is_active,
                 "is_gate_open": status.is_gate_open and not status.is_read_only,
-                "commit_latency": instance.ack_waits.get_recent_latency(),
+                "commit_latency": instance.pacing.ack_waits.get_recent_latency(),
                 "commit_statistics": self._commit_meter.sample_status(status, now),
             }
         else:

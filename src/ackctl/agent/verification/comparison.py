@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from ackctl.agent.jobs.scheduler import Job
+from ackctl.agent.jobs.scheduler import WorkerJob
 from ackctl.agent.verification.checkpoint import Checkpoint, Chunk
 from ackctl.agent.verification.reference import UnreadableReferenceError
 from ackctl.agent.verification.snapshot_pair import HashPair, SnapshotPair, SnapshotSource
@@ -74,7 +74,7 @@ class Comparison:
 
     def __init__(
         self,
-        job: Job,
+        job: WorkerJob,
         checkpoint: Checkpoint,
         own: RowHasher,
         reference: RowHasher,

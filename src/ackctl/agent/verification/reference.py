@@ -8,8 +8,8 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec import Struct
 
-from ackctl.agent.jobs.scheduler import Priority
 from ackctl.agent.peers import PeerClient, PeerError
+from ackctl.agent.resources.allocator import Priority
 from ackctl.engines.interface import EngineError
 from ackctl.engines.row_hasher import (
     Key,

@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
-from ackctl.agent.jobs.scheduler import Job, JobScheduler
+from ackctl.agent.jobs.scheduler import JobScheduler, WorkerJob
 from ackctl.agent.verification.reference import (
     ROWS_PATH,
     Call,
@@ -40,7 +40,7 @@ class _ServedReader:
         self.job = jobs.start_job(name, request.priority, self._wait_for_expiry)
         self.job.task.add_done_callback(lambda _: reader.close())
 
-    async def _wait_for_expiry(self, job: Job) -> None:
+    async def _wait_for_expiry(self, job: WorkerJob) -> None:
         with contextlib.suppress(TimeoutError):
             while True:
                 async with self._lock:

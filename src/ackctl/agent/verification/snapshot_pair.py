@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable
 from typing import NamedTuple, TypeVar
 
-from ackctl.agent.jobs.scheduler import Job
+from ackctl.agent.jobs.scheduler import WorkerJob
 from ackctl.agent.timing import Backoff
 from ackctl.engines.interface import EngineError
 from ackctl.engines.row_hasher import Key, KeyRange, RangeHash, RowHasher, RowReader, Table
@@ -54,7 +54,7 @@ class HashPair(NamedTuple):
 
 
 class SnapshotPair:
-    def __init__(self, job: Job, own: RowReader, reference: RowReader, gtid_set: GtidSet) -> None:
+    def __init__(self, job: WorkerJob, own: RowReader, reference: RowReader, gtid_set: GtidSet) -> None:
         self._job = job
         self._own = own
         self._reference = reference
@@ -99,7 +99,7 @@ class SnapshotPair:
 class SnapshotSource:
     """Opens one pair at a time, so that the pauses of the applier do not add up."""
 
-    def __init__(self, job: Job, own: RowHasher, reference: RowHasher, primary_uuid: str) -> None:
+    def __init__(self, job: WorkerJob, own: RowHasher, reference: RowHasher, primary_uuid: str) -> None:
         self._job = job
         self._own = own
         self._reference = reference

@@ -7,9 +7,9 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
-from ackctl.agent.jobs.scheduler import Job, JobScheduler, Priority
-from ackctl.agent.provisioning.throttle import Throttle
+from ackctl.agent.jobs.scheduler import JobScheduler, WorkerJob
 from ackctl.agent.replica.received_log import fetch_observation
+from ackctl.agent.resources.allocator import Priority
 from ackctl.agent.timing import Backoff
 from ackctl.agent.verification.checkpoint import Checkpoint
 from ackctl.agent.verification.checkpoint_file import read_checkpoint, write_checkpoint
@@ -23,7 +23,6 @@ from ackctl.protocol.verification import VerificationProgress, VerificationState
 
 POLL_INTERVAL = 0.25
 SAVE_INTERVAL = 5.0
-START_SHARE = 1 / 16
 
 _CRASH_STATES = (VerificationState.UNREADABLE, VerificationState.REFERENCE_UNREADABLE)
 
@@ -59,7 +58,7 @@ class Verifier:
     def __init__(self, instance: Instance, jobs: JobScheduler) -> None:
         self._instance = instance
         self._jobs = jobs
-        self._job: Job | None = None
+        self._job: WorkerJob | None = None
         self._dependencies: object = None
         self._checkpoint: Checkpoint | None = None
         self._incarnation: str | None = None
@@ -78,11 +77,13 @@ class Verifier:
             # Suspect tables block a switchover, and an unproved copy takes no clients.
             priority = Priority.URGENT if order.tables or order.includes_accounts else Priority.NORMAL
             name = f"verification {instance.name}"
-            self._job = self._jobs.start_job(name, priority, lambda job: self._run_order(job, order))
+            self._job = self._jobs.start_job(
+                name, priority, lambda job: self._run_order(job, order), instance.pacing.create_demand
+            )
         elif previous_job:
             instance.publish_verification(None, None, None)
 
-    async def _run_order(self, job: Job, order: VerificationOrder) -> None:
+    async def _run_order(self, job: WorkerJob, order: VerificationOrder) -> None:
         backoff, saved_at = Backoff(POLL_INTERVAL, SAVE_INTERVAL), time.monotonic()
         while True:
             checkpoint = await self._load_checkpoint(order)
@@ -109,7 +110,7 @@ class Verifier:
             self._publish_checkpoint(job, checkpoint)
             await asyncio.sleep(delay)
 
-    async def _compare_rows(self, job: Job, order: VerificationOrder, checkpoint: Checkpoint) -> None:
+    async def _compare_rows(self, job: WorkerJob, order: VerificationOrder, checkpoint: Checkpoint) -> None:
         instance, configuration = self._instance, self._instance.state_file.current.configuration
         hasher = get_row_hasher(instance)
         if self._incarnation != instance.state_file.current.incarnation:
@@ -121,7 +122,6 @@ class Verifier:
             raise EngineError(
                 f"the agent of the primary {order.primary.instance} does not report it as running"
             )
-        throttle = Throttle(instance, START_SHARE)
         comparison = Comparison(
             job,
             checkpoint,
@@ -129,14 +129,11 @@ class Verifier:
             RemoteRowHasher(instance.host.peers, order.reference, configuration.cluster_id, job.priority),
             reference_name=order.reference.instance,
             primary_uuid=primary.incarnation,
-            get_share=throttle.get_share,
+            get_share=lambda: job.grant.core_count / hasher.max_reader_count,
             includes_accounts=order.includes_accounts,
         )
-        pacing = asyncio.create_task(throttle.run())
-        try:
+        with instance.pacing.track_job(job):
             await comparison.run()
-        finally:
-            pacing.cancel()
 
     async def _load_checkpoint(self, order: VerificationOrder) -> Checkpoint:
         """Read the file again for each run of the server, whose volume may have been replaced."""
@@ -170,7 +167,7 @@ class Verifier:
         except OSError as error:
             self._instance.log.warning("verification_not_stored", error=str(error))
 
-    def _publish_checkpoint(self, job: Job, checkpoint: Checkpoint) -> None:
+    def _publish_checkpoint(self, job: WorkerJob, checkpoint: Checkpoint) -> None:
         progress = VerificationProgress(
             compared_bytes=checkpoint.total_size - checkpoint.remaining_size,
             total_bytes=checkpoint.total_size,

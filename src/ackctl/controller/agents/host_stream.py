@@ -27,6 +27,7 @@ from ackctl.protocol.messages import (
     Watch,
 )
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.pacing import DeclaredCapacity
 from ackctl.transport.settings import SettingsError
 
 MIN_RECONNECT_DELAY = 0.05
@@ -85,6 +86,8 @@ class HostStream:
         self.last_report_at = self._connecting_at = clock.now
         self._agent_clusters: set[str] = set()
         self._has_subscription_change = False
+        self._capacity = DeclaredCapacity()
+        self._sent_capacity = self._capacity
         self._outbox: dict[tuple[type, str], Configure | StoreSummary | Watch | LogHold] = {}
         self._has_output = asyncio.Event()
         self._connection: asyncio.Task[None] | None = None
@@ -116,6 +119,10 @@ class HostStream:
         self._pending_since.pop(cluster, None)
         self._observations.pop(cluster, None)
         self._request_subscription_update()
+
+    def declare_capacity(self, capacity: DeclaredCapacity) -> None:
+        self._capacity = capacity
+        self._has_output.set()
 
     def is_pending(self, cluster: str) -> bool:
         return cluster in self._pending_since
@@ -174,7 +181,7 @@ class HostStream:
             if certificate := socket.get_extra_info("peercert"):
                 self.certificate_expires_at = ssl.cert_time_to_seconds(certificate["notAfter"])
             self._last_error = "no report"
-            self._agent_clusters = set()
+            self._agent_clusters, self._sent_capacity = set(), DeclaredCapacity()
             self._outbox.clear()
             self._request_subscription_update()
             sender = asyncio.create_task(self._send_messages(socket))
@@ -216,13 +223,16 @@ class HostStream:
 
     def _take_messages(self) -> list[ControllerMessage]:
         messages: list[ControllerMessage] = []
+        if self._capacity != self._sent_capacity:
+            self._sent_capacity = self._capacity
+            messages.append(Subscribe(capacity=self._capacity))
         if self._has_subscription_change:
             self._has_subscription_change = False
             if removed_clusters := self._agent_clusters - self._clusters:
                 messages.append(Subscribe(removed_clusters=tuple(removed_clusters)))
             # A cluster that was removed and added again since the last message needs a new initial report.
             if added_clusters := self._clusters - self._observations.keys():
-                messages.append(Subscribe(added_clusters=tuple(added_clusters)))
+                messages.append(Subscribe(added_clusters=tuple(added_clusters), capacity=self._capacity))
                 self._observations.update({cluster: {} for cluster in added_clusters})
             self._agent_clusters = set(self._clusters)
         messages += self._outbox.values()

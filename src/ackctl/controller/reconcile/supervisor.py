@@ -19,6 +19,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import Report
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.pacing import DeclaredCapacity
 
 RESOURCE_CHANGE_DELAY = 0.005
 """Combines the changes of one watch update into one scan of the waiting clusters."""
@@ -147,6 +148,8 @@ class Supervisor:
             self.streams[name] = stream
             self._pending_hosts.add(name)
             self._stream_tasks[name] = self._task_group.create_task(stream.keep_connected())
+        if host:
+            self.streams[name].declare_capacity(DeclaredCapacity.from_spec(host.spec))
         self._wake_host_clusters(name)
 
     def _update_ownership(self, name: str) -> None:

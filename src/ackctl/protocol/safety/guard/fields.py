@@ -151,6 +151,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "withholds_key_rotation": STEP,  # Policy
         "is_held": STEP,  # Policy
         "is_hold_strict": STEP,  # Policy
+        "pacing_override": STEP,  # Policy
         "restarted_incarnation": STEP,  # Rule 16
         "disposition": STEP,  # Rule 17
         "verification": STEP,  # Rule 20

@@ -1,0 +1,32 @@
+"""Passes the grant of a job to its relay, and the relay's usage back."""
+
+from msgspec.structs import replace
+
+from ackctl.agent.jobs.scheduler import Job
+from ackctl.agent.resources.relay_process import RelayProcess
+from ackctl.relay.messages import RelayLimits, RelayStatus, RelayUpdate
+
+
+class RelayJob:
+    def __init__(self, job: Job, relay: RelayProcess) -> None:
+        self._job = job
+        self._relay = relay
+        self._max_rate = 1
+
+    async def exchange_update(
+        self, limits: RelayLimits | None = None, engine_cpu_seconds: float = 0.0
+    ) -> RelayStatus | None:
+        """`engine_cpu_seconds` is the total of a process that only serves the relay."""
+        grant = self._job.grant
+        share = min(1.0, grant.rate / self._max_rate) if grant.rate else 1.0
+        if status := await self._relay.exchange_update(RelayUpdate(limits, share, grant)):
+            self._max_rate = status.max_rate
+            self._job.report_usage(
+                replace(
+                    status.usage,
+                    data_size=status.offset,
+                    link_size=status.link_bytes,
+                    cpu_seconds=status.usage.cpu_seconds + engine_cpu_seconds,
+                )
+            )
+        return status
