@@ -91,15 +91,29 @@ async def test_open_session_of_a_mysql_replica_ends_without_a_status(tmp_path, m
         await wait_until(read_init_connect, lambda value: not value)
 
 
-@pytest.mark.parametrize(("error", "is_killed"), [(TimeoutError(), True), (EngineError("refused"), False)])
-async def test_replica_is_killed_only_if_its_drain_keeps_timing_out(monkeypatch, error, is_killed):
+@pytest.mark.parametrize(
+    ("drain_error", "closure_error", "is_killed"),
+    [
+        (TimeoutError(), TimeoutError(), True),
+        (TimeoutError(), None, False),
+        (EngineError("refused"), None, False),
+    ],
+)
+async def test_replica_is_killed_only_if_its_drain_and_its_gate_keep_timing_out(
+    monkeypatch, drain_error, closure_error, is_killed
+):
     monkeypatch.setattr(fallback, "REPLICA_POLL_INTERVAL", 0)
-    control = mock.Mock(drain_readers=mock.AsyncMock(side_effect=error))
+    control = mock.Mock(
+        drain_readers=mock.AsyncMock(side_effect=drain_error),
+        close_gate=mock.AsyncMock(side_effect=closure_error),
+    )
 
     def is_blocked():
-        return control.drain_readers.call_count <= fallback.MAX_EXCLUSION_TIMEOUT_COUNT
+        call_count = control.drain_readers.call_count + control.close_gate.call_count
+        return call_count <= fallback.MAX_EXCLUSION_TIMEOUT_COUNT
 
     await fallback.FallbackSupervisor(mock.Mock(), control, is_blocked, mock.Mock()).drain_stale_replica(
         lambda: True
     )
     assert control.kill_server.call_count == is_killed
+    assert control.close_gate.called == isinstance(drain_error, TimeoutError)

@@ -19,6 +19,8 @@ PROGRESS_TIMEOUT = 5.0 + TIMEOUTS.replication
 An idle primary commits a marker every 5 s, at the default `heartbeat_interval`.
 """
 EXCLUSION_TIMEOUT = 5.0
+MAX_DRAIN_TIMEOUT_COUNT = 2
+"""After this many timeouts of a drain, whose tables can be locked, the gate is closed instead."""
 MAX_EXCLUSION_TIMEOUT_COUNT = 4
 """A server is killed after this many consecutive timeouts of its drain or of its gate's closure."""
 
@@ -73,7 +75,12 @@ class FallbackSupervisor:
         await self._wait_until_stale(is_drain_required)
         is_reported = False
         while self._is_blocked():
-            if await self._exclude_readers(self._control.drain_readers) and not is_reported:
+            if self._timeout_count >= MAX_DRAIN_TIMEOUT_COUNT:
+                if await self._exclude_readers(self._control.close_gate):
+                    self._add_notice(
+                        "readers_drained", "closed the replica's gate, because its drain timed out"
+                    )
+            elif await self._exclude_readers(self._control.drain_readers) and not is_reported:
                 self._add_notice("readers_drained", "drained the replica, whose lag could not be checked")
                 is_reported = True
             await asyncio.sleep(REPLICA_POLL_INTERVAL)
