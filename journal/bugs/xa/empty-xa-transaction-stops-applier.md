@@ -21,6 +21,6 @@ The error alone is no proof, because a filter causes it too. The first unapplied
 With the first version, six such transactions delayed two replicas by 30 and 34 s, and one was scheduled for replacement. The delay between restarts of the applier grew to 5 s
 although each had succeeded, and the channel sometimes had error 3030 of a waiting worker instead. With both corrected, the same six took 7 and 9 s, and one took 0.8 s.
 
-**What stays.** An empty branch is in no storage engine, and its end is not logged on a successor. By reasoning, not by experiment, a restart or a switchover between the two statements therefore needs a rebuild or a restart.
+**What stays.** An empty branch is in no storage engine, and its end is not logged on a successor. After a restart between the two statements, the applier failed with error 1397. The effect of a switchover there is only reasoned.
 
 **Tests.** `tests/conformance/test_mysql_xa_statements.py` has MySQL's limit and the repair.
