@@ -15,10 +15,9 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
 
-import psutil
+from msgspec import UNSET
 
 from ackctl.agent.resources import relay_process
-from ackctl.agent.resources.relay_process import RelayProcess
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
 from ackctl.engines.mysql.connection.sessions import Session
@@ -29,21 +28,24 @@ from ackctl.relay.messages import RelayUpdate
 from benchmarks.deployment import CLUSTER, MIB
 from benchmarks.engine_cluster import POLL_INTERVAL, STEP_TIMEOUT, Member
 from benchmarks.relay import payments
-from benchmarks.relay.relay_chain import clone_through_chain
+from benchmarks.relay.relay_chain import UsageMeter, clone_through_chain
 
 COLUMNS = "case time/T data_MB/s data/link source_cpu_s/GB member_cpu_s/GB source_MiB member_MiB checksums"
 PAYMENTS_PER_DATABASE = 1_500_000
 """About 1 GB."""
+SAMPLE_INTERVAL = 0.1
 STALL_START, STALL_DURATION = 2.0, 4.5
 """The case `stall` suspends one recipient of a regrowth, which fills every buffer of every relay."""
 
 _NUMBERS = itertools.count(2)
 
 
-def create_member(directory: Path, name: str, buffer_pool_size: str) -> Member:
+def create_member(directory: Path, name: str, buffer_pool_size: str, *, is_encrypted: bool = False) -> Member:
     member = Member(directory, name, "mysql", 0)
     options = {"innodb_buffer_pool_size": buffer_pool_size, "innodb_redo_log_capacity": "1G"}
-    member.context = replace(member.context, settings=MysqlSettings(SMALL_FOOTPRINT_OPTIONS | options))
+    member.context = replace(
+        member.context, settings=MysqlSettings(SMALL_FOOTPRINT_OPTIONS | options, is_encrypted or UNSET)
+    )
     member.engine = MysqlEngine(member.context)
     return member
 
@@ -66,7 +68,11 @@ async def compute_checksums(member: Member, database_count: int) -> list[object]
     return await run_in_databases(member, database_count, read_checksums)
 
 
-async def fill_donor(donor: Member, database_count: int, directory: Path) -> None:
+async def fill_donor(
+    donor: Member, database_count: int, directory: Path, count: int = PAYMENTS_PER_DATABASE
+) -> None:
+    """Copy the data to the directory `basis` with `count` payments in each database, and later to `donor`."""
+
     async def change_data(function: Callable[[Session], Awaitable[object]], copy_name: str) -> None:
         await donor.start_process()
         await donor.engine.set_read_only(is_read_only=False)
@@ -79,21 +85,8 @@ async def fill_donor(donor: Member, database_count: int, directory: Path) -> Non
         shutil.copytree(donor.context.data_directory, directory / copy_name)
 
     await donor.engine.initialize(is_first_copy=True)
-    count = PAYMENTS_PER_DATABASE
     await change_data(lambda session: payments.create_payments(session, count), "basis")
     await change_data(lambda session: payments.add_payments(session, count, count // 10), "donor")
-
-
-class UsageMeter:
-    def __init__(self, relay: RelayProcess) -> None:
-        self.cpu_seconds = self.peak_size = 0.0
-        self._relay = relay
-
-    def sample_usage(self) -> None:
-        with contextlib.suppress(psutil.Error):
-            if process := self._relay.find_process():
-                self.cpu_seconds = sum(process.cpu_times()[:2])
-                self.peak_size = max(self.peak_size, process.memory_info().rss)
 
 
 async def measure_copy(
@@ -113,7 +106,7 @@ async def measure_copy(
         while not all(item.engine.has_complete_clone() for item in recipients):
             for meter in meters:
                 meter.sample_usage()
-            await asyncio.sleep(POLL_INTERVAL)
+            await asyncio.sleep(SAMPLE_INTERVAL)
         duration = time.monotonic() - started_at
         while not (status := await chain.source.exchange_update(RelayUpdate())):
             await asyncio.sleep(POLL_INTERVAL)
