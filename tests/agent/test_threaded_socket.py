@@ -3,9 +3,11 @@
 import asyncio
 import itertools
 import random
+import signal
 import socket
 import ssl
 
+import psutil
 import pytest
 
 from ackctl.engines.threaded_socket import ThreadedSocket
@@ -47,6 +49,47 @@ async def test_writes_and_reads_of_any_size_keep_the_stream_to_its_end(sockets, 
         assert len(block) <= max_size
         received += block
     assert received == b"".join(chunks)
+
+
+@pytest.mark.parametrize("reads_ahead", [False, True])
+@pytest.mark.parametrize("seed", range(5))
+async def test_processes_take_over_tls_anywhere_in_the_stream(sockets, seed, reads_ahead):
+    (client, server), generator = sockets, random.Random(seed)
+    await start_tls(client, server)
+    chunks, received = [generator.randbytes(int(2 ** generator.uniform(0, 21))) for _ in range(40)], b""
+    write_index, read_offset = generator.randrange(20), generator.randrange(sum(map(len, chunks[:20])))
+    for index, chunk in enumerate(chunks):
+        if index == write_index:
+            server.offload_writes()
+        server.queue_bytes(chunk)
+    while len(received) < sum(map(len, chunks)):
+        if len(received) >= read_offset:
+            client.offload_reads()
+        max_size = int(2 ** generator.uniform(0, 19))
+        received += (block := await client.read_block(max_size, reads_ahead=reads_ahead))
+        assert 0 < len(block) <= max_size
+    assert received == b"".join(chunks)
+
+    client.queue_bytes(b"request")
+    assert await server.read_exactly(7) == b"request"
+    server.queue_bytes(b"reply")
+    server.close()
+    assert await client.read_exactly(5) == b"reply" and not await client.read_block(1)
+    assert client.get_offloaded_cpu_seconds() > 0 and server.get_offloaded_cpu_seconds() > 0
+
+
+async def test_reads_end_and_writes_fail_when_their_process_is_killed(sockets):
+    (client, server), old_children = sockets, set(psutil.Process().children())
+    await start_tls(client, server)
+    client.offload_reads()
+    server.offload_writes()
+    server.queue_bytes(b"first")
+    assert await client.read_exactly(5) == b"first"
+    for child in set(psutil.Process().children()) - old_children:
+        child.send_signal(signal.SIGKILL)
+    assert not await client.read_block(1)
+    with pytest.raises(ConnectionError):
+        await server.write_bytes(bytes(2**24))
 
 
 async def test_blocks_end_at_record_boundaries(sockets):

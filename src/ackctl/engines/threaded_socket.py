@@ -1,7 +1,7 @@
 """A socket for bulk data, whose system calls run in order in its own thread.
 
 TLS runs in the event loop: it releases the GIL for each record of 16 KiB, which is cheap only while no other
-thread does so too. asyncio's own TLS copies each byte five more times.
+thread does so too. asyncio's own TLS copies each byte five more times. A process can take over one direction.
 """
 
 import asyncio
@@ -11,12 +11,14 @@ import socket
 import ssl
 from concurrent.futures import Future, ThreadPoolExecutor
 from time import monotonic
-from typing import Self, cast
+from typing import Self
 
+from ackctl.engines.tls_process import BLOCKING_TIMEOUT, TlsProcess, TlsSession
 from ackctl.transport.addresses import parse_address
 
 FILL_TIMEOUT = 0.005
-"""Seconds that a read waits for more bytes once it has some."""
+MAX_FILL_DURATION = 0.02
+"""Seconds that a read waits for more bytes once it has some: for the next ones, and in total."""
 MAX_RECORD_SIZE = 16 * 1024
 MIN_TLS_READ_SIZE = 2 * MAX_RECORD_SIZE
 
@@ -31,41 +33,69 @@ class ThreadedSocket:
         self.socket = connection
         self._executor = ThreadPoolExecutor(1)
         self._is_closed = False
-        self._tls: ssl.SSLObject | None = None
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls: TlsSession | None = None
         self._read_ahead: Future[bytearray] | None = None
+        self._unread = bytearray()
+        """The end of a read-ahead that exceeded the next read."""
+        self._read_process: TlsProcess | None = None
+        self._write_process: TlsProcess | None = None
+        self._needs_read_process = False
 
     @classmethod
     async def connect_to(cls, address: str) -> Self:
         return cls(await asyncio.to_thread(socket.create_connection, parse_address(address)))
 
     async def start_tls(self, context: ssl.SSLContext, *, is_server: bool) -> None:
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server)
+        self._tls = TlsSession(context, is_server=is_server)
         while True:
             try:
-                return self._tls.do_handshake()
+                return self._tls.state.do_handshake()
             except ssl.SSLWantReadError:
                 pass
             finally:
                 self.queue_bytes(b"")
-            if not await self._receive_records(1):
+            if not await self._receive_records(self._tls, 1):
                 raise ConnectionResetError("the peer closed the connection in the TLS handshake")
+
+    def offload_reads(self) -> None:
+        """Let a process decrypt, from the next read on. If it is killed, the stream ends."""
+        self._needs_read_process = True
+
+    def offload_writes(self) -> None:
+        """Let a process encrypt all later writes. If it is killed, they fail."""
+        if self._tls and not (self._write_process or self._is_closed):
+            with contextlib.suppress(OSError):
+                self._write_process = TlsProcess(self._tls.forward_writes, self.socket)
+
+    def get_offloaded_cpu_seconds(self) -> float:
+        return sum(item.get_cpu_seconds() for item in (self._read_process, self._write_process) if item)
 
     async def read_block(self, max_size: int, *, reads_ahead: bool = False) -> bytearray:
         """Return at least one byte, or none at the end of the stream.
 
-        With `reads_ahead`, the thread receives the next TLS records while the event loop decrypts these.
-        That can delay a write by twice `FILL_TIMEOUT`.
+        With `reads_ahead`, the thread receives the next bytes while the event loop handles these.
+        That can delay a write by twice `MAX_FILL_DURATION`.
         """
-        if self._tls is None:
-            return await self._receive_when_readable(max_size, max_size)
+        if self._needs_read_process and self._tls and not (self._read_process or self._read_ahead):
+            self._raise_if_closed()
+            self._needs_read_process = False
+            with contextlib.suppress(OSError):
+                self._read_process = TlsProcess(self._tls.forward_reads, self.socket)
+        if self._tls is None or self._read_process:
+            # A process reads ahead by itself, but only into a socket buffer that the kernel may keep small.
+            reads_ahead = bool(self._read_process)
+            block = self._unread or await self._receive_when_readable(max_size, max_size, reads_ahead)
+            self._unread = block[max_size:]
+            del block[max_size:]
+            return block
         # The records must fit one block together with the partial record of the last read.
         fill_size = max_size - MAX_RECORD_SIZE if max_size > MIN_TLS_READ_SIZE else max_size
-        has_records = self._incoming.pending or self._tls.pending()
-        while not has_records or (block := _decrypt_records(self._tls, max_size)) is None:
-            if not (has_records := await self._receive_records(fill_size, reads_ahead)):
+        while (decrypted := self._tls.decrypt_records(max_size)) is None:
+            if not await self._receive_records(
+                self._tls, fill_size, reads_ahead and not self._needs_read_process
+            ):
                 return bytearray()
-        return block
+        return decrypted
 
     async def read_exactly(self, size: int) -> bytes:
         data = b""
@@ -82,12 +112,11 @@ class ThreadedSocket:
     def queue_bytes(self, data: Buffer) -> Future[None]:
         """Write without waiting. A failure also shows in the next read."""
         self._raise_if_closed()
-        if self._tls:
-            view = memoryview(data)
-            while view:
-                view = view[self._tls.write(view) :]
-            data = self._outgoing.read()
-        return self._executor.submit(self._send_bytes, data)
+        if self._write_process:
+            return self._executor.submit(_send_bytes, self._write_process.socket, data)
+        return self._executor.submit(
+            _send_bytes, self.socket, self._tls.encrypt_bytes(data) if self._tls else data
+        )
 
     def close(self) -> None:
         """Queued bytes are sent first."""
@@ -100,68 +129,58 @@ class ThreadedSocket:
         if self._is_closed:
             raise ConnectionResetError("the connection is closed")
 
-    async def _receive_records(self, fill_size: int, reads_ahead: bool = False) -> bool:
+    async def _receive_records(self, tls: TlsSession, fill_size: int, reads_ahead: bool = False) -> bool:
         """Return False at the end of the stream."""
-        max_size = max(fill_size, MIN_TLS_READ_SIZE)
-        records = await self._receive_when_readable(fill_size, max_size)
-        if reads_ahead and len(records) >= fill_size and not self._is_closed:
-            self._read_ahead = self._executor.submit(self._receive_block, fill_size, max_size)
-        return self._incoming.write(records) > 0
+        records = await self._receive_when_readable(fill_size, max(fill_size, MIN_TLS_READ_SIZE), reads_ahead)
+        return tls.incoming.write(records) > 0
 
-    async def _receive_when_readable(self, fill_size: int, max_size: int) -> bytearray:
+    async def _receive_when_readable(self, fill_size: int, max_size: int, reads_ahead: bool) -> bytearray:
         """The event loop does the long waits, so that the thread is free to write."""
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+        connection = self._read_process.socket if self._read_process else self.socket
         while True:
             self._raise_if_closed()
-            read = self._read_ahead or self._executor.submit(self._receive_block, fill_size, max_size)
+            read = self._read_ahead or self._executor.submit(_receive_block, connection, fill_size, max_size)
             self._read_ahead = None
             try:
-                return await asyncio.wrap_future(read)
+                block = await asyncio.wrap_future(read)
             except TimeoutError as error:
                 if error.errno is not None:
                     raise
+            else:
+                if reads_ahead and len(block) >= fill_size and not self._is_closed:
+                    self._read_ahead = self._executor.submit(_receive_block, connection, fill_size, max_size)
+                return block
             self._raise_if_closed()
             with contextlib.ExitStack() as stack:
-                stack.callback(os.close, descriptor := os.dup(self.socket.fileno()))
+                stack.callback(os.close, descriptor := os.dup(connection.fileno()))
                 stack.callback(loop.remove_reader, descriptor)
                 is_readable.clear()
                 loop.add_reader(descriptor, is_readable.set)
                 await is_readable.wait()
 
-    def _receive_block(self, fill_size: int, max_size: int) -> bytearray:
-        self.socket.settimeout(FILL_TIMEOUT)
-        block = bytearray(max_size)
-        with memoryview(block) as view:
-            size, deadline = self.socket.recv_into(view), monotonic() + FILL_TIMEOUT
-            with contextlib.suppress(OSError):
-                while (
-                    size < fill_size
-                    and monotonic() < deadline
-                    and (count := self.socket.recv_into(view[size:]))
-                ):
-                    size += count
-        del block[size:]
-        return block
-
-    def _send_bytes(self, data: Buffer) -> None:
-        self.socket.settimeout(None)
-        self.socket.sendall(data)
-
     def _close_socket(self) -> None:
+        for process in filter(None, (self._read_process, self._write_process)):
+            process.close(flushes=process is self._write_process)
         # This also wakes a read that waits on a duplicate of the descriptor.
         with contextlib.closing(self.socket), contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
 
 
-def _decrypt_records(tls: ssl.SSLObject, max_size: int) -> bytearray | None:
-    """Return None if no record is complete."""
-    block, size = bytearray(max_size), 0
-    try:
-        with memoryview(block) as view:
-            while size < max_size and (count := cast(int, tls.read(max_size - size, view[size:]))):
+def _receive_block(connection: socket.socket, fill_size: int, max_size: int) -> bytearray:
+    connection.settimeout(FILL_TIMEOUT)
+    block = bytearray(max_size)
+    with memoryview(block) as view:
+        size, deadline = connection.recv_into(view), monotonic() + MAX_FILL_DURATION
+        with contextlib.suppress(OSError):
+            while (
+                size < fill_size and monotonic() < deadline and (count := connection.recv_into(view[size:]))
+            ):
                 size += count
-    except ssl.SSLWantReadError:
-        if not size:
-            return None
     del block[size:]
     return block
+
+
+def _send_bytes(connection: socket.socket, data: Buffer) -> None:
+    connection.settimeout(BLOCKING_TIMEOUT)
+    connection.sendall(data)

@@ -33,6 +33,7 @@ from ackctl.relay.messages import (
 from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, TokenBucket
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
+from ackctl.relay.tls_offload import TlsOffloader
 from ackctl.relay.worker_pool import WorkerPool
 from ackctl.transport.addresses import parse_address
 
@@ -72,6 +73,7 @@ class MemberRelay:
         self._route = Route(stream_format=None)
         self._routed_at = monotonic()
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
+        self._tls_offloader = TlsOffloader(ThreadedSocket.offload_writes, lambda: self.get_grant().core_count)
         basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths, self._workers)
         self._decoder = FrameDecoder(
             basis, self._workers, self._queue_answer, settings.endpoint.check_result_path
@@ -93,7 +95,7 @@ class MemberRelay:
         return Usage(
             data_size=self._data_offset,
             link_size=self._consumed_offset,
-            cpu_seconds=self._workers.get_cpu_seconds(),
+            cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
         )
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
@@ -138,7 +140,8 @@ class MemberRelay:
         order_lock = asyncio.Lock()
         # One block is encrypted while the one before it is sent.
         writers = [self._write_blocks(blocks, connection, order_lock) for _ in range(2)]
-        await run_until_first_exit(self._decode_stream(blocks), *writers, self._wait_for_end())
+        with self._tls_offloader.monitor_connection(connection):
+            await run_until_first_exit(self._decode_stream(blocks), *writers, self._wait_for_end())
         return self._route.end_cause
 
     async def _wait_for_end(self) -> None:

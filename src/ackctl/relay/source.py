@@ -10,6 +10,7 @@ import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
 from ackctl.engines.mysql.cloning.tablespace_keys import fetch_tablespace_keys
+from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
 from ackctl.relay.chain import Chain
@@ -33,6 +34,7 @@ from ackctl.relay.pacing import MAX_CHUNK_SIZE, Stopwatch
 from ackctl.relay.sender import PacedSender
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
+from ackctl.relay.tls_offload import TlsOffloader
 from ackctl.relay.worker_pool import WorkerPool
 
 BUFFER_DURATION = 0.5
@@ -67,6 +69,7 @@ class SourceRelay:
         self._grants = GrantHolder(monotonic())
         self._offers = OfferTracker(settings.answer_timeout)
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
+        self._tls_offloader = TlsOffloader(ThreadedSocket.offload_reads, lambda: self.get_grant().core_count)
         self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream(), self._workers)
         self._stream_format: StreamFormat | None = None
         self._max_end_offset = self._sent_offset = 0
@@ -87,7 +90,7 @@ class SourceRelay:
         return Usage(
             data_size=self._encoder.data_offset,
             link_size=self._buffer.end_offset,
-            cpu_seconds=self._workers.get_cpu_seconds(),
+            cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
             link_wait_seconds=self._link_stopwatch.get_seconds(),
         )
 
@@ -147,7 +150,8 @@ class SourceRelay:
         """Never return: the members still need the buffer after the donor's last byte."""
         await self._has_donor.wait()
         assert self._donor is not None
-        self._end_stream(await self._encoder.encode_stream(self._donor.socket))
+        with self._tls_offloader.monitor_connection(self._donor.socket):
+            self._end_stream(await self._encoder.encode_stream(self._donor.socket))
         await asyncio.Future()
 
     def _end_stream(self, error: Exception) -> None:

@@ -4,28 +4,23 @@ A request and then its reply are pickled into one shared buffer. The socket carr
 """
 
 import contextlib
-import ctypes
-import gc
 import io
-import os
 import pickle
-import signal
 import socket
 import struct
 import time
 from collections.abc import Callable
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 import msgspec
 
+from ackctl.engines.forked_process import fork_process
 from ackctl.relay.shared_memory import SLOT_SIZE, Location, SharedMemory
 
 MAX_REQUEST_SIZE = 4096
 REPLY = struct.Struct("Id")
 """The size of the pickled result, or 0 if the job has failed, and the job's CPU seconds."""
 
-_PR_SET_PDEATHSIG = 1
-_LIBC = ctypes.CDLL(None)
 _LOCATIONS_DECODER = msgspec.msgpack.Decoder(list[Location])
 
 JobFunction = Callable[[], Any]
@@ -61,33 +56,17 @@ def create_request(function: JobFunction, memory: SharedMemory) -> Request | Non
 
 
 def fork_worker(memory: SharedMemory) -> tuple[int, socket.socket]:
-    """Return the worker's PID and socket. The kernel kills the worker when the calling thread exits.
+    """Return the worker's PID and socket. The kernel kills the worker when the calling thread exits."""
 
-    A fork has the relay's priority and its version of the code, also after an upgrade of the package.
-    """
-    connection, worker_connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with worker_connection:
-        if (pid := os.fork()) == 0:
-            _run_worker(worker_connection, memory)
-    connection.setblocking(False)
-    return pid, connection
-
-
-def _run_worker(connection: socket.socket, memory: SharedMemory) -> NoReturn:
-    try:
-        gc.freeze()
-        signal.set_wakeup_fd(-1)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        _LIBC.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-        # An inherited descriptor would keep a connection open after the relay has closed it.
-        os.closerange(3, connection.fileno())
-        os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+    def serve_requests(connection: socket.socket) -> None:
         while datagram := connection.recv(MAX_REQUEST_SIZE):
             started_at = time.process_time()
             size = _run_job(*map(memory.get_buffer, _LOCATIONS_DECODER.decode(datagram)))
             connection.send(REPLY.pack(size, time.process_time() - started_at))
-    finally:
-        os._exit(0)
+
+    pid, connection = fork_process(serve_requests, socket.SOCK_SEQPACKET)
+    connection.setblocking(False)
+    return pid, connection
 
 
 def _run_job(buffer: memoryview, *arguments: memoryview) -> int:
