@@ -104,6 +104,18 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} exceeds max_replica_lag; run: ackctl status {{ $labels.cluster }}"
 
+      # A failover takes 3 s without a backlog.
+      - alert: AckctlFailoverSlow
+        expr: >-
+          max by (cluster) (ackctl_cluster_estimated_failover_seconds)
+          > (max by (cluster) (ackctl_cluster_max_failover_lag_seconds) + 3
+             or max by (cluster) (ackctl_cluster_estimated_failover_seconds) * 0 + 30)
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "a failover of {{ $labels.cluster }} would stop writes for {{ $value }}s; lower the load or max_failover_lag"
+
       - alert: AckctlNoController
         expr: absent(max(ackctl_fleet_controllers) > 0)
         for: 1m

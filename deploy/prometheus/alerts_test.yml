@@ -48,6 +48,24 @@ tests:
           - exp_labels: { severity: warning, cluster: a, replica: a-2 }
             exp_annotations: { summary: "a-2 exceeds max_replica_lag; run: ackctl status a" }
 
+  - name: the failover estimate alerts above max_failover_lag, or above 30 s without one
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_estimated_failover_seconds{cluster="a"}', values: "20x3" }
+      - { series: 'ackctl_cluster_estimated_failover_seconds{cluster="b"}', values: "20x3" }
+      - { series: 'ackctl_cluster_estimated_failover_seconds{cluster="c"}', values: "40x3" }
+      - { series: 'ackctl_cluster_estimated_failover_seconds{cluster="d"}', values: "40x3" }
+      - { series: 'ackctl_cluster_max_failover_lag_seconds{cluster="a"}', values: "10x3" }
+      - { series: 'ackctl_cluster_max_failover_lag_seconds{cluster="d"}', values: "60x3" }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: AckctlFailoverSlow
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a }
+            exp_annotations: { summary: "a failover of a would stop writes for 20s; lower the load or max_failover_lag" }
+          - exp_labels: { severity: warning, cluster: c }
+            exp_annotations: { summary: "a failover of c would stop writes for 40s; lower the load or max_failover_lag" }
+
   - name: states alert across a change of controller
     interval: 1m
     input_series:

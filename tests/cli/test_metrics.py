@@ -15,7 +15,11 @@ PROMETHEUS_DIRECTORY = CHECKOUT / "deploy/prometheus"
 def create_registry(fleet=FLEET):
     registry = CollectorRegistry()
     clusters = [
-        create_status(state="resizing"),
+        create_status(
+            state="resizing",
+            estimated_failover_seconds=12.5,
+            spec=replace(create_status().spec, max_failover_lag=30.0),
+        ),
         create_status("closed", "degraded", is_gate_open=False, writes="refused"),
         create_status("unobserved", "degraded", is_gate_open=None, writes="unknown", commit_rate=UNSET),
     ]

@@ -156,7 +156,7 @@ def format_verified_clusters(clusters: Sequence[ClusterStatus]) -> str:
 
 def _format_cluster(cluster: ClusterStatus) -> str:
     spec = cluster.spec
-    remaining = cluster.remaining_seconds
+    remaining, failover = cluster.remaining_seconds, cluster.estimated_failover_seconds
     header = (
         "INSTANCE",
         "ROLE",
@@ -175,6 +175,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"  declared: replicas={spec.replicas} ack_count={spec.ack_count} ack_floor={spec.ack_floor} "
         f"(generation {cluster.generation})",
         f"  writes:   {_format_writes(cluster)}",
+        *([f"  failover: about {format_duration(math.ceil(failover))}"] if failover else []),
         *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
         *([f"  verified: {format_time(cluster.verified_at)}"] if cluster.verified_at else []),
         *([f"  verified: failed: {cluster.verification_error}"] if cluster.verification_error else []),
@@ -205,6 +206,7 @@ def _format_writes(cluster: ClusterStatus) -> str:
         "commit rate unknown" if rate is msgspec.UNSET else f"{rate:,.0f} commits/s",
         f"ack wait {format_duration(cluster.commit_latency)}" if cluster.commit_latency else None,
         f"p99 {format_duration(cluster.commit_p99)}" if cluster.commit_p99 else None,
+        f"delayed by {format_duration(cluster.commit_delay)}" if cluster.commit_delay else None,
     )
     return ", ".join(filter(None, terms))
 

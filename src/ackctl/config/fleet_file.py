@@ -16,6 +16,7 @@ FLEET_UNITS = {
     "removal_retention": DURATION,
     "replace_after": DURATION,
     "max_replica_lag": DURATION,
+    "max_failover_lag": DURATION,
     "clone_stall_timeout": DURATION,
     "drain_timeout": DURATION,
     "warm_up_timeout": DURATION,

@@ -110,6 +110,15 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         float | UnsetType,
         Meta(description="The time from one comparison of all rows to the next. The default is none."),
     ] = UNSET
+    max_failover_lag: Annotated[
+        float | UnsetType,
+        Meta(
+            description="The primary delays commits so that one replica can apply its backlog in this "
+            "duration. The default is none."
+        ),
+    ] = UNSET
+    # That bounds a failover's duration. It is off by default, because it trades commits for recovery time.
+    # Set it where an outage costs more than a slower peak (journal/decisions/flow-control.md).
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()

@@ -115,6 +115,8 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
     yield from _check_range("max_clone_rate", spec.max_clone_rate, 1000, _MAX_BYTES, "B/s")
     if spec.verify_interval is not UNSET:
         yield from _check_range("verify_interval", spec.verify_interval, 1, _YEAR, "s")
+    if spec.max_failover_lag is not UNSET:
+        yield from _check_range("max_failover_lag", spec.max_failover_lag, 1, _YEAR, "s")
     if spec.max_log_size is not UNSET:
         yield from _check_range("max_log_size", spec.max_log_size, 1000, _MAX_BYTES, "B")
     if spec.switchover_window is not UNSET:

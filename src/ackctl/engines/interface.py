@@ -384,6 +384,10 @@ class Engine(ABC):
         """
         return contextlib.nullcontext(False)
 
+    async def set_commit_delay(self, delay: float) -> None:
+        """Delay each commit group by `delay` seconds. Without a further call that ends in a few seconds."""
+        raise EngineError(f"{type(self).__name__} cannot delay commits")
+
     async def set_draining(self, *, is_draining: bool) -> None:
         """Refuse readers, also on open connections. Running statements and backups continue.
 

@@ -135,6 +135,7 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """The agent commits an empty transaction for each of these GTIDs that the primary lacks."""
     abandoned_set: GtidSet | UnsetType = UNSET
     """The unreadable backlog whose loss an operator has accepted. The agent discards it."""
+    max_failover_lag: float | UnsetType = UNSET
 
     def abandons(self, backlog: GtidSet) -> bool:
         """The planner's sets omit no-ops, which the primary commits again."""

@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from ackctl.protocol.backlog import Backlog
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.findings import SuspectTable
@@ -232,6 +233,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The age of the oldest commit that is not applied. None without a connection to the source."""
     apply_rate: float = 0.0
     """Transactions per second. On a primary it is the commit rate."""
+    backlog: Backlog | None = None
 
     # Primary
     ack_count: int | None = None
@@ -254,6 +256,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     commit_latency: float | None = None
     """Recent mean duration of the wait for acks, in seconds."""
     commit_statistics: CommitStatistics | None = None
+    commit_delay: float = 0.0
+    """Seconds that flow control adds to each commit group."""
 
     @property
     def has_no_copy(self) -> bool:
@@ -283,6 +287,8 @@ STATISTIC_FIELDS = (
     "page_write_rate",
     "lag_seconds",
     "apply_rate",
+    "backlog",
+    "commit_delay",
     "commit_latency",
     "commit_statistics",
     "verification_progress",

@@ -60,6 +60,7 @@ class Admin:
             "is_log_failed": storage.log.is_failed,
             "ack_count": committer.effective_ack_count or None,
             "ack_timeout": committer.ack_timeout,
+            "commit_delay": committer.get_delay(),
             "fallback_count": committer.fallback_count,
             "allowed_replicas": database.source.allowed_replicas,
             "connected_replicas": list(database.source.sessions),
@@ -123,6 +124,9 @@ class Admin:
 
     def set_ack_count(self, ack_count: PositiveInteger | None) -> None:
         self._database.committer.set_ack_count(ack_count)
+
+    def set_commit_delay(self, seconds: Duration, lifetime: Duration) -> None:
+        self._database.committer.set_delay(seconds, lifetime)
 
     def set_ack_timeout(self, seconds: Duration | None) -> None:
         self._database.committer.set_ack_timeout(seconds)

@@ -67,6 +67,7 @@ class Committer:
         self._committed_number = 0
         self._last_commit_descriptor: int | None = None
         self._opened_at = 0.0
+        self._delay = self._delay_expires_at = 0.0
         self._keys: list[bytes] = []
         self._values: list[bytes] = []
         self._writers: Writers = []
@@ -77,6 +78,7 @@ class Committer:
         self._ack_positions: dict[str, int] = {}
         """As in MySQL, an ack still counts after its replica has disconnected."""
         self._fallback_timer: asyncio.TimerHandle | None = None
+        self._delay_timer: asyncio.TimerHandle | None = None
 
     @property
     def effective_ack_count(self) -> int:
@@ -86,11 +88,20 @@ class Committer:
     def is_committing(self) -> bool:
         return bool(self._keys or self.waiting_groups)
 
+    def set_delay(self, delay: float, lifetime: float) -> None:
+        self._delay, self._delay_expires_at = delay, time.monotonic() + lifetime
+
+    def get_delay(self) -> float:
+        return self._delay if time.monotonic() < self._delay_expires_at else 0.0
+
     def submit_write(self, key: bytes, value: bytes, writer: ReplyQueue | None, names_gtid: bool) -> None:
-        """Add a write to the group that is logged after this turn of the event loop."""
+        """Add a write to the group that is logged after this turn of the event loop, or after the delay."""
         if not self._keys:
             self._opened_at = time.monotonic()
-            self._loop.call_soon(self.flush_group)
+            if delay := self.get_delay():
+                self._delay_timer = self._loop.call_later(delay, self.flush_group)
+            else:
+                self._loop.call_soon(self.flush_group)
         self._keys.append(key)
         self._values.append(value)
         self._writers.append((writer, names_gtid))
@@ -123,6 +134,9 @@ class Committer:
 
     def flush_group(self) -> None:
         """Log the pending writes. Those that queued behind a stalled disk can fill several groups."""
+        if self._delay_timer:
+            self._delay_timer.cancel()
+            self._delay_timer = None
         while self._keys and not self._faults.stall_disk:
             _complete_futures(self._completions)
             keys, values, writers = self._keys, self._values, self._writers

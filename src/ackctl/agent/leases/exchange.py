@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from ackctl.agent.leases.channel import LeaseChannel
 from ackctl.agent.peers import PeerClient
 from ackctl.agent.timing import align_interval
+from ackctl.protocol.backlog import Backlog
 from ackctl.protocol.configuration import Role
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.lease import (
@@ -80,6 +81,7 @@ class LeaseGrantor:
         self.name = name
         self.request_poll = request_poll
         self.grant = create_grant(time.monotonic())
+        self.backlog: Backlog | None = None
 
     def add_status(self, role: Role, status: EngineStatus, now: float) -> None:
         self.grant = track_grant(self.grant, role, status, now)
@@ -100,7 +102,7 @@ class LeaseGrantor:
     def grant_lease(self, round_trip: RoundTrip) -> ReplicaReport:
         self.grant, progress = extend_grant(self.grant, round_trip.timestamp.time, round_trip.ended_at)
         assert self.grant.source is not None
-        return ReplicaReport(self.name, self.grant.source.instance, progress)
+        return ReplicaReport(self.name, self.grant.source.instance, replace(progress, backlog=self.backlog))
 
 
 class LeaseExchange:

@@ -14,6 +14,7 @@ from ackctl.agent.instance.state_flusher import StateFlusher
 from ackctl.agent.leases.exchange import LeaseGrantor
 from ackctl.agent.primary.backup_wait import BackupWait
 from ackctl.agent.primary.commit_meter import CommitMeter
+from ackctl.agent.primary.flow_controller import FlowController
 from ackctl.agent.primary.gate_closure import close_gate
 from ackctl.agent.primary.no_op_writer import NoOpWriter
 from ackctl.agent.primary.predecessor import PredecessorFence
@@ -21,6 +22,7 @@ from ackctl.agent.primary.write_gate import WriteGate
 from ackctl.agent.provisioning.catch_up import CatchUpPacer
 from ackctl.agent.provisioning.clone_gaps import check_completed_clone
 from ackctl.agent.provisioning.provisioner import abort_abandoned_clones
+from ackctl.agent.replica.backlog_meter import BacklogMeter
 from ackctl.agent.replica.hold import end_hold
 from ackctl.agent.replica.received_log import RelayLogRepair, track_received_log
 from ackctl.agent.replica.receiver_progress import ReceiverProgress
@@ -109,6 +111,8 @@ class IncarnationMonitor:
         self._observed_seconds = 0.0
         """A clock that omits pauses of this host, during which no activity could progress."""
         self._apply_meter = RateMeter()
+        self._backlog_meter = BacklogMeter()
+        self._flow_controller = FlowController(instance)
         self._commit_meter: CommitMeter | None = None
         self._warning_filter = WarningFilter()
         self._replica_monitor = ReplicaMonitor(instance)
@@ -165,6 +169,7 @@ class IncarnationMonitor:
             self._predecessor_fence.update_predecessors(FENCED_ROLE, None)
             self._catch_up_pacer.close_proxy()
             self._no_op_writer.cancel_commits()
+            self._flow_controller.cancel_change()
 
     @contextlib.contextmanager
     def _limit_unchecked_reads(self) -> Iterator[None]:
@@ -285,6 +290,7 @@ class IncarnationMonitor:
             await self._replica_monitor.enforce_policy(
                 self._role, status, is_source_leased=self._is_source_leased()
             )
+        self._flow_controller.adjust_delay(self._role, status, self._read_at)
         self._drain_timer.cancel()
         if instance.engine.has_pending_passwords() and self._is_steady(configuration, status):
             await instance.engine.update_passwords()
@@ -423,6 +429,8 @@ class IncarnationMonitor:
         has_backlog = status.held_set != status.applied_set
         self._apply_meter.add_sample(now, len(status.applied_set))
         self._grantor.add_status(self._role, status, now)
+        lag = self._replica_monitor.get_lag(status)
+        self._grantor.backlog = self._backlog_meter.measure_backlog(status, lag, now)
         instance.host.leases.add_grantor(self._grantor)
         continuity = instance.position_file.current.continuity
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
@@ -440,6 +448,7 @@ class IncarnationMonitor:
                 "is_gate_open": status.is_gate_open and not status.is_read_only,
                 "commit_latency": instance.pacing.ack_waits.get_recent_latency(),
                 "commit_statistics": self._commit_meter.sample_status(status, now),
+                "commit_delay": round(self._flow_controller.delay, 4),
             }
         else:
             self._commit_meter = None
@@ -454,7 +463,8 @@ class IncarnationMonitor:
                 "is_relay_log_damaged": status.is_relay_log_damaged,
                 "refuses_readers": self._replica_monitor.refuses_readers,
                 "own_branch_count": status.own_branch_count,
-                "lag_seconds": self._replica_monitor.get_lag(status),
+                "lag_seconds": lag,
+                "backlog": self._grantor.backlog,
             }
             # A promotion waits for the moment at which a fenced replica has applied its backlog.
             is_urgent |= (self._role.source is None or self._expects_promotion(now)) and not has_backlog
@@ -497,6 +507,7 @@ class IncarnationMonitor:
             warnings=(
                 *(item.message for item in status.warnings),
                 *self._backup_wait.get_warnings(),
+                *self._flow_controller.get_warnings(),
                 *get_branch_warnings(status),
             ),
             held_set=status.held_set,

@@ -208,6 +208,16 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     remaining_seconds: Annotated[
         float | None, Meta(description="The estimated time until every new replica has caught up.")
     ] = None
+    estimated_failover_seconds: Annotated[
+        float | None,
+        Meta(
+            description="How long writes would stop if the primary's host were lost now. None if no "
+            "replica is known to be promotable."
+        ),
+    ] = None
+    commit_delay: Annotated[
+        float, Meta(description="The seconds by which `max_failover_lag` delays each commit.")
+    ] = 0.0
     discard_count: Annotated[
         int,
         Meta(

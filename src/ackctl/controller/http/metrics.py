@@ -54,6 +54,12 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         lambda cluster: sum(i.role == "replica" and i.state == "serving" for i in cluster.instances),
     ),
     "max_replica_lag_seconds": ("The declared limit", lambda cluster: cluster.spec.max_replica_lag),
+    "estimated_failover_seconds": (
+        "How long writes would stop after the loss of the primary's host",
+        lambda cluster: cluster.estimated_failover_seconds,
+    ),
+    "max_failover_lag_seconds": ("The declared limit", lambda cluster: cluster.spec.max_failover_lag or None),
+    "commit_delay_seconds": ("What flow control adds to each commit", lambda cluster: cluster.commit_delay),
     "generation": ("The generation of the spec", lambda cluster: cluster.generation),
     "completed_generation": ("The last generation reached", lambda cluster: cluster.completed_generation),
     "commit_latency_seconds": ("The recent mean wait for acks", lambda cluster: cluster.commit_latency),

@@ -23,6 +23,7 @@ from ackctl.controller.http.verification_status import (
     create_verification_status,
     get_verification_time,
 )
+from ackctl.controller.monitoring.failover_time import estimate_failover_seconds
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
 from ackctl.controller.monitoring.switchover import is_switching_over
@@ -131,6 +132,8 @@ def create_cluster_status(
         commit_p99=statistics.recent_p99 if statistics else None,
         commit_rate=(primary.apply_rate if primary else 0.0) if is_rate_known else UNSET,
         remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
+        estimated_failover_seconds=estimate_failover_seconds(view) if writes == "accepted" else None,
+        commit_delay=primary.commit_delay if primary and writes == "accepted" else 0.0,
         discard_count=cluster.discard_count,
         failed_over_at=cluster.failed_over_at,
         incident_times=cluster.incident_times or {},

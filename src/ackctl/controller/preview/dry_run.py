@@ -169,9 +169,7 @@ class ClusterRun:
 
     def _find_warnings(self, resources: FleetResources) -> Iterator[str]:
         record, spec = self._record, self._record.spec
-        if self._divergence and any(
-            isinstance(step, steps.StartAcking | steps.StartClone) for step in self._reported_steps
-        ):
+        if self._divergence:
             yield self._divergence
         if (
             self._agents.is_copy_rate_assumed

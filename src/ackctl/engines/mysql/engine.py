@@ -60,7 +60,15 @@ from ackctl.engines.mysql.connection.sessions import (
 from ackctl.engines.mysql.encryption import cloned_keys
 from ackctl.engines.mysql.formats import clone_files, keyring_file
 from ackctl.engines.mysql.log import export, log_tail, logs, omitted_xa, readers
-from ackctl.engines.mysql.primary import account_lock, ack_receiver, allow_list, gate, remote_gate, semi_sync
+from ackctl.engines.mysql.primary import (
+    account_lock,
+    ack_receiver,
+    allow_list,
+    commit_delay,
+    gate,
+    remote_gate,
+    semi_sync,
+)
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.fallback_control import MysqlFallbackControl
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
@@ -492,6 +500,13 @@ class MysqlEngine(Engine):
         self, instance: str, address: str, incarnation: str, *, is_replica: bool = False
     ) -> None:
         await remote_gate.close_remote_gate(self.context, address, incarnation, is_replica=is_replica)
+
+    async def set_commit_delay(self, delay: float) -> None:
+        if delay and not self._process.guard.is_current(self._find_pid()):
+            raise EngineError(
+                "mysqld lacks the guard that ends a delay without the agent; run `ackctl restart`"
+            )
+        await commit_delay.set_delay(self._connection.control, self.context, delay)
 
     async def set_draining(self, *, is_draining: bool) -> None:
         connection = self._connection

@@ -36,6 +36,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
 from ackctl.protocol.log.tail import CutTail
 from ackctl.protocol.node.engine_status import EngineStatus
+from ackctl.protocol.node.flow_control import DELAY_LIFETIME
 from ackctl.protocol.observation import SettingsReport
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.addresses import get_local_host, parse_address
@@ -253,6 +254,9 @@ class SimEngine(Engine):
                 await session.call_method("set_gate", is_open=False)
         finally:
             session.close_session()
+
+    async def set_commit_delay(self, delay: float) -> None:
+        await self._call_method("set_commit_delay", seconds=delay, lifetime=DELAY_LIFETIME)
 
     async def set_draining(self, *, is_draining: bool) -> None:
         await self._call_method("set_draining", is_draining=is_draining)

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
+from ackctl.protocol.backlog import Backlog
 from ackctl.protocol.configuration import Peer, PrimaryRole, ReplicaRole, Role
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind
@@ -24,6 +25,8 @@ class ReplicaProgress(Struct, frozen=True, kw_only=True):
     incarnation: str = ""
     answer_delay: float = 0.0
     """Seconds by which recent reports were overdue, as the primary's agent measures it."""
+    backlog: Backlog | None = None
+    """For flow control. The lease does not use it."""
 
 
 class Lease(Struct, frozen=True, kw_only=True):

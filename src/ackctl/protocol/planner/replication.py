@@ -122,6 +122,7 @@ def plan_settings(
     desired_role = replace(
         role,
         commit_timeout=record.spec.commit_timeout,
+        max_failover_lag=record.spec.max_failover_lag,
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,
         no_op_set=record.no_op_set,

@@ -61,6 +61,10 @@ function createFigures(cluster) {
   const spareText = spareCount < 0 ? `${-spareCount} missing` : `${spareCount} spare`;
   const p99 = cluster.commit_p99 ? `, p99 ${formatDuration(cluster.commit_p99)}` : "";
   const remaining = cluster.remaining_seconds ? `, about ${formatDuration(Math.ceil(cluster.remaining_seconds))} left` : "";
+  const failoverSeconds = cluster.estimated_failover_seconds;
+  // The limit of the alert AckctlFailoverSlow.
+  const failoverLimit = spec.max_failover_lag ? spec.max_failover_lag + 3 : 30;
+  const flowControl = spec.max_failover_lag ? `backlog limit ${formatDuration(spec.max_failover_lag)}` : "no backlog limit";
   const servingCount = countServingReplicas(cluster);
   return createElement(
     "div",
@@ -88,6 +92,12 @@ function createFigures(cluster) {
       servingCount,
       `declared ${spec.replicas}${remaining}`,
       servingCount === spec.replicas ? "ready" : cluster.state,
+    ),
+    createFigure(
+      "Failover estimate",
+      failoverSeconds ? formatDuration(Math.ceil(failoverSeconds)) : "unknown",
+      cluster.commit_delay ? `commits delayed by ${formatDuration(cluster.commit_delay)}` : flowControl,
+      !failoverSeconds ? "unknown" : failoverSeconds > failoverLimit ? "degraded" : "ready",
     ),
   );
 }

@@ -33,7 +33,7 @@ from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_
 from ackctl.engines.mysql.connection.sessions import Connector, SerialSession, Session, StatementError
 from ackctl.engines.mysql.encryption.error_log import ensure_row_filter, has_encryption_option
 from ackctl.engines.mysql.encryption.monitor import KeyringMonitor
-from ackctl.engines.mysql.primary import allow_list
+from ackctl.engines.mysql.primary import allow_list, commit_delay
 from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.scheduled_events.scheduler import EventScheduler
 from ackctl.engines.mysql.replica import replication
@@ -107,6 +107,7 @@ class Maintenance:
                 int(files.LOG_OPTIONS["log_error_verbosity"]),
             )
             await donor.ensure_relay_privilege(session)
+            await commit_delay.remove_delay(session, self._context)
             await permit_trigger_creation(session, self._context)
         accounts = AdministratorAccounts(
             self._context, self._connector, control, self.keyring_monitor.has_shared_keyring
@@ -211,6 +212,7 @@ class Maintenance:
             await session.list_threads("user = %s AND id != CONNECTION_ID()", ADMIN_USER)
         )
         await self._limiter.restore_user_limits(session)
+        await commit_delay.remove_delay(session, self._context)
         await self.backlog_tuner.apply_settings(session, is_tuned=False)
         await set_load_throttle(session, is_enabled=True)
 

@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from ackctl.engines.mysql.syscall_guard import seccomp
 from ackctl.engines.mysql.syscall_guard.calls import open_descriptor
+from ackctl.engines.mysql.syscall_guard.commit_delay import start_expiry_thread
 from ackctl.engines.mysql.syscall_guard.control import ControlFiles, create_control_files, serve_agent
 from ackctl.engines.mysql.syscall_guard.dispatcher import Dispatcher
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
@@ -72,6 +73,7 @@ def _run_guard(
         dispatcher = Dispatcher(server, listener, descriptors)
         dispatcher.start_thread()
         VolumeWatchdog(server).start_thread()
+        start_expiry_thread(server)
         serve_agent(server, server_pidfd, files, dispatcher)
     finally:
         os._exit(0)

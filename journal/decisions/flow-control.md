@@ -1,0 +1,28 @@
+# Bounding the duration of a failover
+
+## Problem
+
+A primary scales with its cores, and MySQL's ordered applier does not. Replicas applied 6,000 to 7,300 transactions/s under a primary that committed 12,000,
+and were 80 s behind after three minutes. A failover must apply that backlog first. Nothing showed how long that would take, and nothing limited it.
+
+## The estimate
+
+Lag is the age of the oldest unapplied commit. The time to apply the backlog is the lag times the commit rate over the apply rate, so lag understates it in just this case.
+Each replica's agent therefore divides its backlog by its own apply rate. It measures that rate over 10 s, and only while the lag exceeds 0.25 s,
+because an applier that keeps up runs at the primary's rate. The estimate takes the shortest backlog among the promotable ackers whose receiver is current.
+
+## The limit
+
+| Option | Result |
+|---|---|
+| `relay_log_space_limit` on the replicas | A prototype had a p99 of 303 ms against 94 ms. It withholds acks during a long statement. |
+| A delay in proportion to the backlog | The prototype held the backlog flat. But the rate for a delay depends on the connections and their locks, so no gain fits every client, and the backlog after a long `ALTER` would pin the delay at its cap. |
+| **A rate limit from the backlog, and a delay that follows the measured rate** | The limit is never below half of the apply rate. `tests/protocol/test_flow_control.py` has a model with 32 to 1,000 connections. |
+
+The backlog travels with the lease requests, so no controller is needed.
+
+## A dead agent
+
+`binlog_group_commit_sync_delay` is global, and outlives its session. A cap alone leaves a cluster throttled after its peak, and a hot row then gets four commits a second.
+A helper process could be killed with the agent. The guard cannot, because its death kills the server, so the guard resets a delay that has not been renewed for 3 s.
+A server without the current guard gets no delay, and its status says so.

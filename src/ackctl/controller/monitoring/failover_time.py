@@ -1,0 +1,31 @@
+"""How long writes would stop if the primary's host were lost now."""
+
+from ackctl.protocol.backlog import Backlog, select_failover_backlogs
+from ackctl.protocol.eligibility import may_promote
+from ackctl.protocol.view import ClusterView
+
+BASE_FAILOVER_DURATION = 3.0
+"""Seconds for the detection, the fence and the promotion (docs/performance.md)."""
+
+
+def find_shortest_backlog(view: ClusterView) -> Backlog | None:
+    """Return that of the replica that a failover could promote first, or None if there is no such replica."""
+    if (primary := view.get_live_observation(view.primary)) is None:
+        return None
+    # An agent of release 0.5 reports only the lag.
+    replicas = (
+        (observation.held_set, observation.backlog or Backlog(observation.lag_seconds or 0.0))
+        for replica in view.replicas
+        if view.is_acker(replica)
+        and may_promote(replica)
+        and (observation := view.get_live_observation(replica))
+        and observation.is_source_connected
+        and not observation.is_applier_failed
+    )
+    backlogs = select_failover_backlogs(replicas, primary.applied_set, primary.apply_rate)
+    return min(backlogs, key=lambda backlog: backlog.seconds, default=None)
+
+
+def estimate_failover_seconds(view: ClusterView) -> float | None:
+    backlog = find_shortest_backlog(view)
+    return round(BASE_FAILOVER_DURATION + backlog.seconds, 1) if backlog else None
