@@ -82,7 +82,7 @@ def create_block(generator):
     block, extents, keys = bytearray(), [], {}
     for index in range(generator.randint(1, 3)):
         file, key = (
-            PageFile(generator.choice([2, 3]), index, index, generator.choice(FLAGS)),
+            PageFile(generator.choice([2, 2, 3, 3, 4]), index, index, generator.choice(FLAGS)),
             create_key(generator),
         )
         page_size = Tablespace(file.space_id, file.flags).page_size

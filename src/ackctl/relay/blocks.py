@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from ackctl.engines.clone_stream import StreamParser
 from ackctl.engines.threaded_socket import Buffer
 from ackctl.relay.codec import PAGE_SIZE, Extent, ExtentFinder
-from ackctl.relay.page_codec import get_tablespace
+from ackctl.relay.page_codec import get_page_size
 from ackctl.relay.shared_memory import SharedMemory
 
 
@@ -37,7 +37,7 @@ class BlockCutter:
         content[: len(prefix)], content[len(prefix) :] = prefix, data
         if extents and extents[-1].start + extents[-1].size == end and self._finder.is_within_range():
             last = extents.pop()
-            page_size = max(PAGE_SIZE, get_tablespace(last.page_file).page_size if last.page_file else 0)
+            page_size = max(PAGE_SIZE, get_page_size(last.page_file) if last.page_file else 0)
             end -= min(last.size, (last.offset + last.size) % page_size)
             if end > last.start:
                 extents.append(replace(last, size=end - last.start))

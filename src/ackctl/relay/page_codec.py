@@ -14,11 +14,17 @@ from msgspec.structs import replace
 from ackctl.engines.clone_stream import CloneStreamError, PageFile
 from ackctl.engines.compression import compress_bytes, decompress_bytes
 from ackctl.engines.mysql.cloning.clone_stream import REDO_STAGE, UNKNOWN_FILE
-from ackctl.engines.mysql.cloning.stream_check import CHECKPOINT_LSN, StreamCheck
+from ackctl.engines.mysql.cloning.stream_check import StreamCheck
 from ackctl.engines.mysql.cloning.tablespace_check import TablespaceCheck
 from ackctl.engines.mysql.formats.key_record import TablespaceKey
 from ackctl.engines.mysql.formats.pages import Pages, Tablespace, decode_pages, decrypt_pages, encrypt_pages
 from ackctl.engines.mysql.formats.record_planes import decode_planes, encode_planes
+from ackctl.engines.mysql.formats.redo_blocks import (
+    CHECKPOINT_LSN,
+    REDO_BLOCK_SIZE,
+    decrypt_redo,
+    encrypt_redo,
+)
 from ackctl.relay import codec
 from ackctl.relay.codec import Delta, Extent, PageBatch, PageRun, Span
 
@@ -29,12 +35,9 @@ class Method(Enum):
     PLANES = auto()
 
 
-def get_tablespace(file: PageFile) -> Tablespace:
-    return Tablespace(file.space_id, file.flags)
-
-
-def _has_pages(file: PageFile) -> bool:
-    return file != UNKNOWN_FILE and file.stage != REDO_STAGE
+def get_page_size(file: PageFile) -> int:
+    """A block of the redo log counts as a page."""
+    return REDO_BLOCK_SIZE if file.stage == REDO_STAGE else Tablespace(file.space_id, file.flags).page_size
 
 
 def _gather_pages(block: memoryview, spans: Iterable[Span], page_size: int) -> Pages:
@@ -54,13 +57,16 @@ def _iterate_whole_pages(runs: list[PageRun], gaps: list[Span], page_size: int) 
 
 
 def _encode_batch(block: memoryview, batch: PageBatch, gaps: list[Span], method: Method) -> PageBatch:
-    page_size = get_tablespace(batch.file).page_size
-    if not _has_pages(batch.file) or not (spans := list(_iterate_whole_pages(batch.runs, gaps, page_size))):
+    page_size = get_page_size(batch.file)
+    if batch.file == UNKNOWN_FILE or not (spans := list(_iterate_whole_pages(batch.runs, gaps, page_size))):
         return batch
     pages = _gather_pages(block, spans, page_size)
-    if batch.key:
+    is_redo = batch.file.stage == REDO_STAGE
+    if batch.key and is_redo:
+        decrypt_redo(pages, batch.key)
+    elif batch.key:
         pages = decrypt_pages(pages, batch.key)
-    content = encode_planes(pages) if method is Method.PLANES else compress_bytes(pages.data)
+    content = encode_planes(pages) if method is Method.PLANES and not is_redo else compress_bytes(pages.data)
     return replace(batch, spans=spans, content=content)
 
 
@@ -87,7 +93,7 @@ def encode_block(
 
 
 def _restore_batch(batch: PageBatch, content: memoryview) -> None:
-    page_size = get_tablespace(batch.file).page_size
+    page_size = get_page_size(batch.file)
     page_count = sum(end - start for start, end in batch.spans) // page_size
     if isinstance(batch.content, bytes):
         clear = bytearray(decompress_bytes(batch.content, page_count * page_size))
@@ -95,22 +101,21 @@ def _restore_batch(batch: PageBatch, content: memoryview) -> None:
     else:
         pages = decode_planes(batch.content, page_count, page_size)
     if batch.key:
-        encrypt_pages(pages, batch.key)
+        (encrypt_redo if batch.file.stage == REDO_STAGE else encrypt_pages)(pages, batch.key)
     for start, end in batch.spans:
         target = np.frombuffer(content[start:end], np.uint8).reshape(-1, page_size)
         target[:], pages = pages[: len(target)], pages[len(target) :]
 
 
 def _check_batch(batch: PageBatch, content: memoryview, check: StreamCheck) -> None:
-    file, tablespace = batch.file, get_tablespace(batch.file)
+    file, tablespace = batch.file, Tablespace(batch.file.space_id, batch.file.flags)
     page_size = tablespace.page_size
     if file == UNKNOWN_FILE:
         check.has_unknown_file = True
     elif file.stage == REDO_STAGE:
-        start, size, offset = batch.runs[0]
-        if offset <= CHECKPOINT_LSN.start and CHECKPOINT_LSN.stop <= offset + size:
-            lsn_start = start - offset + CHECKPOINT_LSN.start
-            check.checkpoint_lsn = int.from_bytes(content[lsn_start : start - offset + CHECKPOINT_LSN.stop])
+        for start, size, offset in batch.runs:
+            if file.index == offset == 0 and size >= CHECKPOINT_LSN.stop:
+                check.checkpoint_lsn = int.from_bytes(content[start:][CHECKPOINT_LSN])
     elif any(size % page_size or offset % page_size for _, size, offset in batch.runs):
         check.incomplete_indexes.add(file.index)
     else:

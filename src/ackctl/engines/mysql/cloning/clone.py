@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 
+from ackctl.config.mysql_log_paths import REDO_OPTION
 from ackctl.engines.interface import CloneStatus, EngineError, InstanceContext
 from ackctl.engines.mysql.cloning import stream_check
 from ackctl.engines.mysql.cloning.clone_stream import MAX_NETWORK_TIMEOUT, MysqlCloneEndpoint
@@ -43,6 +44,8 @@ def create_endpoint(context: InstanceContext, *, has_keyring: bool = False) -> M
 
     return MysqlCloneEndpoint(
         has_keyring=has_keyring or context.keyring_path.exists(),
+        keyring_path=str(context.keyring_path.absolute()),
+        redo_directory=resolve_path(files.get_log_paths(context)[REDO_OPTION]),
         check_result_path=str(directory / stream_check.RESULT_NAME),
         user=CLONE_USER,
         password=derive_password(context, CLONE_USER),

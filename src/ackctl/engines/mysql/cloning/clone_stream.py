@@ -32,6 +32,7 @@ from ackctl.engines.mysql.connection.wire import (
     encode_packet,
     log_in,
 )
+from ackctl.engines.mysql.formats.redo_blocks import REDO_SPACE_ID
 from ackctl.engines.threaded_socket import ThreadedSocket
 
 MAX_NETWORK_TIMEOUT = 2_000_000
@@ -107,6 +108,8 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
     authority_path: str
     certificate_path: str
     key_path: str
+    keyring_path: str = ""
+    redo_directory: str = ""
 
     def create_client_context(self) -> ssl.SSLContext:
         tls = ssl.create_default_context(cafile=self.authority_path)
@@ -191,8 +194,7 @@ def _parse_descriptor(descriptor: bytes, files: dict[int, _File]) -> StreamRange
     with contextlib.suppress(struct.error):
         kind, stage, index, offset = _DATA_DESCRIPTOR.unpack_from(descriptor)
         if (kind, stage) == (_DATA_TYPE, REDO_STAGE):
-            # Only the header of the redo log is of use.
-            return StreamRange(0, None, offset, None if index or offset else PageFile(stage, index, 0, 0))
+            return StreamRange(0, None, offset, PageFile(stage, index, REDO_SPACE_ID, 0))
         if kind == _DATA_TYPE and (file := files.get(index)):
             page_file = PageFile(stage, index, file.space_id, file.flags)
             return StreamRange(0, file.path if stage == FILE_STAGE else None, offset, page_file)

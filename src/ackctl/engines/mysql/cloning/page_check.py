@@ -9,8 +9,9 @@ from pathlib import Path
 
 from ackctl.engines.mysql.cloning.deferred_pages import DeferredPages, save_deferred_pages
 from ackctl.engines.mysql.cloning.page_files import CloneLayout, KeyServer, KeySource, read_check_input
-from ackctl.engines.mysql.cloning.stream_check import CHECKPOINT_LSN, RESULT_NAME, read_passed_tablespaces
+from ackctl.engines.mysql.cloning.stream_check import RESULT_NAME, read_passed_tablespaces
 from ackctl.engines.mysql.formats.pages import MAX_PAGE_SIZE, Tablespace, parse_first_lsn
+from ackctl.engines.mysql.formats.redo_blocks import CHECKPOINT_LSN
 
 
 def find_clone_damage(layout: CloneLayout, donor: KeyServer | None) -> str | None:

@@ -14,8 +14,6 @@ from ackctl.engines.mysql.formats.pages import Tablespace
 from ackctl.transport.files import write_private_file
 
 RESULT_NAME = "stream-check.json"
-CHECKPOINT_LSN = slice(520, 528)
-"""In the first redo file."""
 
 
 class _PassedTablespace(Struct, frozen=True, array_like=True):

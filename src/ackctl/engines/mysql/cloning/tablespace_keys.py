@@ -11,17 +11,16 @@ import struct
 from pathlib import Path
 
 from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection
-from ackctl.engines.mysql.cloning.clone_stream import FILE_STAGE, REDO_STAGE
+from ackctl.engines.mysql.cloning.clone_stream import FILE_STAGE, PAGE_STAGE, MysqlCloneEndpoint
 from ackctl.engines.mysql.connection.wire import PacketConnection
-from ackctl.engines.mysql.formats.key_record import TablespaceKey, parse_clear_key_record
+from ackctl.engines.mysql.formats.key_record import TablespaceKey, decrypt_key_record, parse_clear_key_record
 from ackctl.engines.mysql.formats.pages import Tablespace
+from ackctl.engines.mysql.formats.redo_blocks import KEY_RECORD, REDO_SPACE_ID
 
 FETCH_TIMEOUT = 120.0
 START_TIMEOUT = 10.0
 """A server donates one clone at a time, and the recipients of a chain all fetch their keys at once."""
 START_INTERVAL = 0.1
-MAX_REDO_CHUNK_COUNT = 4
-"""A fetch aborts its clone instead of reading more redo than this, which the donor logs as an error."""
 
 _INIT, _REINIT, _EXECUTE, _ACK = 1, 3, 4, 5
 _LOCATORS, _DESCRIPTOR, _DATA, _COMPLETE, _ERROR = b"\1", b"\2", b"\3", b"\x63", b"\x64"
@@ -58,11 +57,11 @@ class _CloneSession:
         await self.connection.send_request(bytes([_EXECUTE]))
 
     async def read_packet(self) -> bytes:
-        """Acknowledge the end of each stage."""
+        """Acknowledge the end of each stage before the page stage."""
         if (packet := await self._packets.read_packet()).startswith(_ERROR):
             code, message = int.from_bytes(packet[1:5], "little"), packet[5:].decode(errors="replace")
             raise CloneStreamError(f"the donor reported error {code}: {message}")
-        if _parse_state(packet) and packet[-1] == 0:
+        if _parse_ended_stage(packet) not in (None, PAGE_STAGE):
             descriptor = packet[3:-1] + _ACK_FLAG
             header = struct.pack("<BIBI", _ACK, 0, _INNODB_TYPE, len(self.locator))
             await self.connection.send_request(
@@ -77,6 +76,10 @@ def _parse_state(packet: bytes) -> tuple[int, int] | None:
         return None
     kind, stage, chunk_count = _STATE_DESCRIPTOR.unpack_from(packet)
     return (stage, chunk_count) if kind == _STATE_TYPE else None
+
+
+def _parse_ended_stage(packet: bytes) -> int | None:
+    return state[0] if (state := _parse_state(packet)) and packet[-1] == 0 else None
 
 
 def _create_resume_locator(locator: bytes, chunk_count: int) -> bytes:
@@ -120,11 +123,28 @@ async def fetch_tablespace_keys(endpoint: CloneEndpoint, address: str) -> dict[i
         session.connection.socket.close()
         locator = _create_resume_locator(session.locator, state[1])
         session = await _open_session(endpoint, address, _REINIT, locator, cleanup)
-        while (packet := await session.read_packet()) != _COMPLETE:
-            if (state := _parse_state(packet)) and state[0] == REDO_STAGE and state[1] > MAX_REDO_CHUNK_COUNT:
-                break
+        while _parse_ended_stage(packet := await session.read_packet()) != PAGE_STAGE:
             if packet.startswith(_DATA) and not any(packet[5:9]):
                 tablespace = Tablespace.from_first_page(page := packet[1:])
                 if key := parse_clear_key_record(tablespace.get_key_record(page)):
                     keys[tablespace.space_id] = key
+        # The redo stage would block XA until the server has copied all redo since its checkpoint.
+        session.connection.socket.close()
     return keys
+
+
+def _read_redo_key(endpoint: MysqlCloneEndpoint) -> dict[int, TablespaceKey]:
+    """All redo files have one key. Only a keyring file reveals it before a clone's last bytes."""
+    for path in Path(endpoint.redo_directory).glob("#innodb_redo/#ib_redo*[0-9]"):
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            record = file.read(KEY_RECORD.stop)[KEY_RECORD]
+            if key := decrypt_key_record(record, Path(endpoint.keyring_path)):
+                return {REDO_SPACE_ID: key}
+    return {}
+
+
+async def fetch_stream_keys(endpoint: CloneEndpoint, address: str) -> dict[int, TablespaceKey]:
+    """Return the keys for a clone from the server of `endpoint`, which is at `address` on this host."""
+    if not (isinstance(endpoint, MysqlCloneEndpoint) and endpoint.has_keyring):
+        return {}
+    return await fetch_tablespace_keys(endpoint, address) | await asyncio.to_thread(_read_redo_key, endpoint)

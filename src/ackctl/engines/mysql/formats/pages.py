@@ -109,7 +109,7 @@ def find_encrypted(pages: Pages) -> Flags:
     return np.isin(parse_headers(pages)["type"], _ENCRYPTED_TYPES)
 
 
-def _decrypt_rows(rows: Pages, key: TablespaceKey) -> None:
+def decrypt_rows(rows: Pages, key: TablespaceKey) -> None:
     """Each row is a CBC message of its own."""
     ciphertext = np.ascontiguousarray(rows)
     decryptor = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector)).decryptor()
@@ -123,8 +123,8 @@ def _decrypt_data(pages: Pages, key: TablespaceKey, end: int) -> None:
     """InnoDB encrypts the whole blocks, and then the last 32 bytes again if a partial block remains."""
     data = pages[:, _DATA_OFFSET:end]
     if remainder := data.shape[1] % 16:
-        _decrypt_rows(data[:, -32:], key)
-    _decrypt_rows(data[:, : data.shape[1] - remainder], key)
+        decrypt_rows(data[:, -32:], key)
+    decrypt_rows(data[:, : data.shape[1] - remainder], key)
 
 
 def _find_wholly_encrypted(pages: Pages) -> Flags:
@@ -149,8 +149,8 @@ def decrypt_pages(pages: Pages, key: TablespaceKey) -> Pages:
     clear[:, _FIRST_BLOCK] ^= pages[:, _DATA_OFFSET - 16 : _DATA_OFFSET] ^ np.frombuffer(key.vector, np.uint8)
     # The second encryption of the last 32 bytes has changed two blocks.
     tails = pages[:, end - 48 :].copy()
-    _decrypt_rows(tails[:, -32:], key)
-    _decrypt_rows(tails[:, :end], key)
+    decrypt_rows(tails[:, -32:], key)
+    decrypt_rows(tails[:, :end], key)
     clear[:, end - 32 :] = tails[:, 16:]
     are_kept = ~_find_wholly_encrypted(pages)
     clear[are_kept] = pages[are_kept]
