@@ -91,6 +91,7 @@ from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.engines.mysql.takeover import standalone
 from ackctl.engines.mysql.verification.hasher import MysqlRowHasher
+from ackctl.engines.mysql.warm_up.load_throttle import set_load_throttle
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -257,6 +258,9 @@ class MysqlEngine(Engine):
             await finish_upgrade(session, self.context)
             await asyncio.to_thread(record_program, self.context, self.find_process())
             await remove_statement_channel(session)
+            if cloned_keys.needs_donor_keys(self.context):
+                # The checkpoint waits for the pages that the start has changed, at innodb_io_capacity.
+                await set_load_throttle(session, self.context, is_enabled=False)
             await cloned_keys.wait_for_checkpoint(session, self.context)
             if self.context.keyring_path.exists():
                 # Each start creates a key for the binary log. The keyring monitor repeats a failed copy.

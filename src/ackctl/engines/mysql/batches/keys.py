@@ -14,13 +14,15 @@ Formatter = Callable[[bytearray], str]
 _INDEX_QUERY = """
     SELECT index_name AS index_name, non_unique AS non_unique, column_name AS name,
         ordinal_position - 1 AS position, data_type AS data_type, character_set_name AS character_set,
-        INSTR(column_type, 'unsigned') AS is_unsigned, character_octet_length AS size
+        INSTR(column_type, 'unsigned') AS is_unsigned, character_octet_length AS size,
+        character_maximum_length AS length, datetime_precision AS fraction_digit_count,
+        is_nullable = 'YES' AS is_nullable, sub_part AS prefix_length
     FROM information_schema.statistics
     LEFT JOIN information_schema.columns USING (table_schema, table_name, column_name)
     WHERE table_schema = %s AND table_name = %s AND index_type = 'BTREE' AND is_visible = 'YES'
     ORDER BY index_name, seq_in_index LIMIT 10000
 """
-_PRIMARY_KEY_NAME = "PRIMARY"
+PRIMARY_KEY_NAME = "PRIMARY"
 
 
 def _format_fraction(data: bytearray) -> str:
@@ -85,26 +87,32 @@ class Index:
         return f"{self.query_prefix} ({','.join(keys)})"
 
 
-async def read_indexes(session: Session, database: str, table: str) -> list[Index]:
+async def read_index_columns(session: Session, database: str, table: str) -> dict[str, list[Row]]:
+    """Return the declared columns of each visible B-tree, by its name."""
     rows = await session.execute(_INDEX_QUERY, database, table)
-    columns_by_index = {
-        name: list(group) for name, group in itertools.groupby(rows, lambda row: row["index_name"])
+    return {name: list(group) for name, group in itertools.groupby(rows, lambda row: row["index_name"])}
+
+
+def create_index(
+    database: str, table: str, name: str, columns_by_index: dict[str, list[Row]]
+) -> Index | None:
+    """Return None if no key selects a single entry."""
+    own_columns = columns_by_index[name]
+    suffix = columns_by_index.get(PRIMARY_KEY_NAME, []) if own_columns[0]["non_unique"] else []
+    columns = {column["position"]: column for column in own_columns + suffix}
+    formatters = {
+        position: formatter
+        for position, column in columns.items()
+        if (formatter := _create_formatter(column))
     }
-    indexes = []
-    for name, own_columns in columns_by_index.items():
-        suffix = columns_by_index.get(_PRIMARY_KEY_NAME, []) if own_columns[0]["non_unique"] else []
-        columns = {column["position"]: column for column in own_columns + suffix}
-        formatters = {
-            position: formatter
-            for position, column in columns.items()
-            if (formatter := _create_formatter(column))
-        }
-        if len(formatters) == len(columns) and (suffix or not own_columns[0]["non_unique"]):
-            names = ", ".join(quote_name(column["name"]) for column in columns.values())
-            source = f"{quote_name(database)}.{quote_name(table)} FORCE INDEX ({quote_name(name)})"
-            indexes.append(
-                Index(
-                    f"SELECT COUNT(*) FROM {source} WHERE ({names}) IN", name == _PRIMARY_KEY_NAME, formatters
-                )
-            )
-    return indexes
+    if len(formatters) < len(columns) or (own_columns[0]["non_unique"] and not suffix):
+        return None
+    names = ", ".join(quote_name(column["name"]) for column in columns.values())
+    source = f"{quote_name(database)}.{quote_name(table)} FORCE INDEX ({quote_name(name)})"
+    return Index(f"SELECT COUNT(*) FROM {source} WHERE ({names}) IN", name == PRIMARY_KEY_NAME, formatters)
+
+
+async def read_indexes(session: Session, database: str, table: str) -> list[Index]:
+    columns_by_index = await read_index_columns(session, database, table)
+    indexes = (create_index(database, table, name, columns_by_index) for name in columns_by_index)
+    return [index for index in indexes if index]

@@ -26,7 +26,7 @@ SAMPLE_INTERVAL = 0.2
 MIN_READS_PER_EVENT = 0.02
 """With fewer page reads, decoding the rows takes longer than waiting for the disk."""
 
-_SESSION_SETTINGS = (
+LOOKUP_SETTINGS = (
     "SET SESSION transaction_isolation = 'READ-UNCOMMITTED', transaction_read_only = ON, sql_mode = '', "
     "time_zone = '+00:00', eq_range_index_dive_limit = 1, max_execution_time = 1000, wait_timeout = 86400"
 )
@@ -72,7 +72,7 @@ class Prefetcher:
         self.is_active = self._read_count - previous_count > MIN_READS_PER_EVENT * event_count
         while self.is_active and self._session_count < SESSION_COUNT:
             session = await self._open_session()
-            await session.execute(_SESSION_SETTINGS)
+            await session.execute(LOOKUP_SETTINGS)
             self._idle_sessions.put_nowait(session)
             self._session_count += 1
 

@@ -26,7 +26,6 @@ from ackctl.engines.mysql.checks.unmanaged_copies import CopyDetector
 from ackctl.engines.mysql.clients.connection_limits import ConnectionLimiter
 from ackctl.engines.mysql.cloning import donor
 from ackctl.engines.mysql.cloning.blocked_ddl import BlockedDdlWatchdog
-from ackctl.engines.mysql.cloning.buffer_pool import BufferPool, set_load_throttle
 from ackctl.engines.mysql.configuration import files, temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER, get_replica_instance
@@ -41,6 +40,8 @@ from ackctl.engines.mysql.replica.backlog_tuning import BacklogTuner
 from ackctl.engines.mysql.server.log_directories import list_path_warnings
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.upgrade import read_program_version
+from ackctl.engines.mysql.warm_up.buffer_pool import BufferPool
+from ackctl.engines.mysql.warm_up.load_throttle import set_load_throttle
 from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.node.engine_status import EngineStatus, EngineWarning
 from ackctl.protocol.observation import SettingsReport
@@ -90,7 +91,7 @@ class Maintenance:
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
-        self.buffer_pool = BufferPool(session)
+        self.buffer_pool = BufferPool(context, session)
         self.backlog_tuner = BacklogTuner(session, process.find_process)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)
@@ -202,6 +203,7 @@ class Maintenance:
     def cancel_tasks(self) -> None:
         self._numbering_check = None
         self.events.cancel_recording()
+        self.buffer_pool.prefetch.stop()
         for task in self._tasks.values():
             task.cancel()
 
@@ -214,7 +216,7 @@ class Maintenance:
         await self._limiter.restore_user_limits(session)
         await commit_delay.remove_delay(session, self._context)
         await self.backlog_tuner.apply_settings(session, is_tuned=False)
-        await set_load_throttle(session, is_enabled=True)
+        await set_load_throttle(session, self._context, is_enabled=True)
 
     def handle_gate_change(self, *, is_open: bool) -> None:
         if is_open:

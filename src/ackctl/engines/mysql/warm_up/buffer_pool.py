@@ -1,21 +1,26 @@
 """Keeps the list of cached pages in the data directory, where a restart and a clone find it, and loads it."""
 
+import re
 import time
 
+from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.connection.credentials import CLONE_USER
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.warm_up.load_throttle import set_load_throttle
+from ackctl.engines.mysql.warm_up.prefetch import PrefetchProcess
 
 MIN_DUMP_INTERVAL = 5.0
 DUMPED_PAGES_PER_SECOND = 20_000
 """Limits the dumps to about 250 kB/s: a pool of 100 GB is listed every 5 minutes."""
-IO_CAPACITY_OFFSET = 1_100_000_000
-"""Added to the I/O capacities during a load, so that any later agent can compute the user's values."""
-MAX_THROTTLING_CAPACITY = 10_000_000
+MIN_PREFETCHED_PAGE_COUNT = 8192
+"""InnoDB loads fewer pages in about the time that the prefetch needs to start."""
+MAX_EVICTED_SHARE = 1 / 20
+"""Of the cached pages. If the list fills the pool, a further load itself evicts about as many."""
 
-_IO_CAPACITY_NAMES = ("innodb_io_capacity", "innodb_io_capacity_max")
 _STATUS_QUERY = """
-    SELECT LOWER(SUBSTRING(variable_name, 20)) AS name, variable_value AS value
-    FROM performance_schema.global_status WHERE variable_name LIKE 'Innodb_buffer_pool_%'
+    SELECT LOWER(REGEXP_REPLACE(variable_name, '^Innodb_(buffer_pool_)?', '')) AS name,
+        variable_value AS value FROM performance_schema.global_status
+    WHERE variable_name LIKE 'Innodb_buffer_pool_%' OR variable_name LIKE 'Innodb_pages_%'
 """
 # A clone fails if the file shrinks while it is copied.
 _MAY_DUMP_QUERY = f"""
@@ -32,26 +37,25 @@ def _is_loading(status: dict[str, str]) -> bool:
     return status["load_status"].startswith(("Loading", "Loaded"))
 
 
-async def set_load_throttle(session: Session, *, is_enabled: bool) -> None:
-    """While a server commits, InnoDB loads innodb_io_capacity pages per second, and counts cached ones too.
+def _get_listed_count(status: dict[str, str]) -> int:
+    """Return 0 until the load has read its list."""
+    match = re.match(r"Loaded \d+/(\d+) pages", status["load_status"])
+    return int(match[1]) if match else 0
 
-    Without that limit it still reads one page at a time. A server with clients always keeps the limit.
-    """
-    columns = ", ".join(f"@@global.{name} AS {name}" for name in _IO_CAPACITY_NAMES)
-    (row,) = await session.execute(f"SELECT {columns}, @@global.offline_mode AS is_offline")
-    offset = IO_CAPACITY_OFFSET if row["is_offline"] and not is_enabled else 0
-    # The server rejects a capacity above the maximum.
-    for name in reversed(_IO_CAPACITY_NAMES) if offset else _IO_CAPACITY_NAMES:
-        user_value = row[name] - IO_CAPACITY_OFFSET * (row[name] >= IO_CAPACITY_OFFSET)
-        if user_value <= MAX_THROTTLING_CAPACITY and row[name] != user_value + offset:
-            await session.execute(f"SET GLOBAL {name} = %s", user_value + offset)
+
+def _count_added_pages(status: dict[str, str]) -> int:
+    return int(status["pages_read"]) + int(status["pages_created"])
 
 
 class BufferPool:
     """Valid for one run of the server. The agent ends it with SIGKILL, so it writes no list at its exit."""
 
-    def __init__(self, session: SerialSession) -> None:
+    def __init__(self, context: InstanceContext, session: SerialSession) -> None:
+        self._context = context
         self._session = session
+        self.prefetch = PrefetchProcess(context)
+        self._added_count_at_load = 0
+        """The pages that had been read or created when a load was last seen to run."""
         self._dump_at = time.monotonic() + MIN_DUMP_INTERVAL
         self._dumped_position: tuple[str, str] | None = None
         self._has_final_load = False
@@ -81,7 +85,7 @@ class BufferPool:
         return []
 
     async def load_pages(self) -> str | None:
-        """Load the list once more if the catch-up outlasted the first load, and may have evicted it."""
+        """Load the list once more if the catch-up may have evicted much of it since the first load."""
         async with self._session.acquire() as session:
             status = await self._update_throttle(session)
             if _is_loading(status):
@@ -89,8 +93,11 @@ class BufferPool:
                 return "the load of its buffer pool"
             if self._has_final_load or "completed" not in status["load_status"]:
                 return None
+            added_count = _count_added_pages(status) - self._added_count_at_load
+            if added_count <= MAX_EVICTED_SHARE * int(status["pages_data"]):
+                return None
             self._may_be_unthrottled = True
-            await set_load_throttle(session, is_enabled=False)
+            await set_load_throttle(session, self._context, is_enabled=False)
             await session.execute("SET GLOBAL innodb_buffer_pool_load_now = ON")
         self._has_final_load = True
         return "the load of its buffer pool"
@@ -99,6 +106,11 @@ class BufferPool:
         """Return the status."""
         status = await _read_status(session)
         self._may_be_unthrottled = True
-        await set_load_throttle(session, is_enabled=not _is_loading(status))
-        self._may_be_unthrottled = _is_loading(status)
+        if is_loading := _is_loading(status):
+            self._added_count_at_load = _count_added_pages(status)
+        if not await set_load_throttle(session, self._context, is_enabled=not is_loading):
+            self.prefetch.stop()
+        elif _get_listed_count(status) >= MIN_PREFETCHED_PAGE_COUNT:
+            self.prefetch.start()
+        self._may_be_unthrottled = is_loading
         return status

@@ -1,0 +1,1 @@
+"""Fills the buffer pool of a server before it has clients."""
