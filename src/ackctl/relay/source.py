@@ -9,7 +9,7 @@ from time import monotonic
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
-from ackctl.engines.mysql.cloning.tablespace_keys import fetch_tablespace_keys
+from ackctl.engines.mysql.cloning.tablespace_keys import fetch_stream_keys
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
@@ -202,13 +202,12 @@ class SourceRelay:
         self._stream_format = StreamFormat(min([max(StreamFormat), *formats]))
         if self._stream_format < StreamFormat.PAGES:
             return
-        self._encoder.keys, endpoint = {}, self._settings.endpoint
-        if endpoint.has_keyring:
-            try:
-                async with asyncio.timeout(self._limits.stall_timeout / 2):
-                    self._encoder.keys = await fetch_tablespace_keys(endpoint, self._settings.source_address)
-            except (*CONNECTION_ERRORS, CloneStreamError) as error:
-                self._key_error = str(error) or type(error).__name__
+        endpoint, address = self._settings.endpoint, self._settings.source_address
+        try:
+            async with asyncio.timeout(self._limits.stall_timeout / 2):
+                self._encoder.keys = await fetch_stream_keys(endpoint, address)
+        except (*CONNECTION_ERRORS, CloneStreamError) as error:
+            self._encoder.keys, self._key_error = {}, str(error) or type(error).__name__
 
     def _get_orphan_timeout(self) -> float:
         """Return the time without a report after which the planner has given up on a stalled clone."""
