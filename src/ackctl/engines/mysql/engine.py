@@ -723,7 +723,7 @@ class MysqlEngine(Engine):
             await connection.clone_recipient.start_clone(session, donor_address, rate_limit)
 
     def get_clone_endpoint(self) -> CloneEndpoint:
-        return clone.create_endpoint(self.context)
+        return clone.create_endpoint(self.context, has_keyring=self._has_shared_keyring())
 
     def get_row_hasher(self) -> MysqlRowHasher:
         return self._connection.row_hasher
