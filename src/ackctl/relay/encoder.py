@@ -10,6 +10,8 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from ackctl.engines.clone_stream import StreamParser
+from ackctl.engines.disk.client import DiskClient
+from ackctl.engines.disk.messages import Direction
 from ackctl.engines.mysql.formats.key_record import TablespaceKey
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.relay import codec
@@ -69,13 +71,19 @@ class Backoff:
 
 class StreamEncoder:
     def __init__(
-        self, sink: FrameSink, offers: OfferTracker, parser: StreamParser, workers: WorkerPool
+        self,
+        sink: FrameSink,
+        offers: OfferTracker,
+        parser: StreamParser,
+        workers: WorkerPool,
+        disk: DiskClient | None = None,
     ) -> None:
         self.data_offset = 0
         """The bytes of the donor's stream whose frames the sink has."""
         self.keys: Mapping[int, TablespaceKey] | None = None
         """By space ID. None unless every member knows `StreamFormat.PAGES`."""
         self._sink = sink
+        self._disk = disk or DiskClient(Direction.READ)
         self._link_limited_until = -math.inf
         self._block_size_factor = 1.0
         self._offers = offers
@@ -128,6 +136,7 @@ class StreamEncoder:
             elif data := await donor.read_block(block_size, reads_ahead=reads_ahead):
                 submit_block(self._cutter.cut_block(data))
                 bucket.token_count -= len(data)
+                await self._disk.acquire(len(data))
             else:
                 return
 

@@ -10,6 +10,8 @@ from time import monotonic
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, write_bytes
+from ackctl.engines.disk.client import DiskClient
+from ackctl.engines.disk.messages import Direction
 from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.basis import BasisReader
@@ -31,6 +33,7 @@ from ackctl.relay.messages import (
     send_message,
 )
 from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, TokenBucket
+from ackctl.relay.recipient_writer import RecipientWriter
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
 from ackctl.relay.tls_offload import TlsOffloader
@@ -72,6 +75,7 @@ class MemberRelay:
         self._buffer = StreamBuffer()
         self._route = Route(stream_format=None)
         self._routed_at = monotonic()
+        self._disk = DiskClient(Direction.WRITE)
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
         self._tls_offloader = TlsOffloader(ThreadedSocket.offload_writes, lambda: self.get_grant().core_count)
         basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths, self._workers)
@@ -96,9 +100,12 @@ class MemberRelay:
             data_size=self._data_offset,
             link_size=self._consumed_offset,
             cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
+            disk_wait_seconds=self._disk.wait_seconds,
         )
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        if update.disk_socket is not None:
+            self._disk.socket_path = update.disk_socket
         if update.grant:
             self._grants.renew_grant(update.grant, monotonic())
         self._share = update.share or self._share
@@ -138,8 +145,9 @@ class MemberRelay:
     async def copy_stream(self, connection: ThreadedSocket) -> str:
         blocks: BlockQueue = asyncio.Queue(MAX_QUEUED_BLOCK_COUNT)
         order_lock = asyncio.Lock()
+        writer = RecipientWriter(connection, self._settings.endpoint.create_block_splitter(), self._disk)
         # One block is encrypted while the one before it is sent.
-        writers = [self._write_blocks(blocks, connection, order_lock) for _ in range(2)]
+        writers = [self._write_blocks(blocks, writer, order_lock) for _ in range(2)]
         with self._tls_offloader.monitor_connection(connection):
             await run_until_first_exit(self._decode_stream(blocks), *writers, self._wait_for_end())
         return self._route.end_cause
@@ -162,12 +170,12 @@ class MemberRelay:
                 await blocks.put((offset, block))
 
     async def _write_blocks(
-        self, blocks: BlockQueue, connection: ThreadedSocket, order_lock: asyncio.Lock
+        self, blocks: BlockQueue, writer: RecipientWriter, order_lock: asyncio.Lock
     ) -> None:
         while True:
             async with order_lock:
                 end_offset, future = await blocks.get()
-                write = connection.write_bytes(block := await future)
+                write = await writer.submit_block(block := await future)
             await write
             self._data_offset += len(block)
             self._consumed_offset = end_offset

@@ -74,6 +74,8 @@ class RelayUpdate(Struct, frozen=True):
     share: float | None = None
     """The part of `max_rate` that commit latency permits on this host."""
     grant: Grant | None = None
+    disk_socket: str | None = None
+    """The path of the limiter that admits the job's disk transfers, or "" for none."""
 
 
 class RelayStatus(Struct, frozen=True, kw_only=True):

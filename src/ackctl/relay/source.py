@@ -9,6 +9,8 @@ from time import monotonic
 import msgspec
 
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
+from ackctl.engines.disk.client import DiskClient
+from ackctl.engines.disk.messages import Direction
 from ackctl.engines.mysql.cloning.tablespace_keys import fetch_stream_keys
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
@@ -37,6 +39,8 @@ from ackctl.relay.tasks import run_until_first_exit
 from ackctl.relay.tls_offload import TlsOffloader
 from ackctl.relay.worker_pool import WorkerPool
 
+DONOR_READ_SIZE = 1024**2
+"""A donor reads this much with one request, whenever its socket has room."""
 BUFFER_DURATION = 0.5
 MIN_BUFFER_SIZE = 8 * 1024**2
 MAX_BUFFER_SIZE = 64 * 1024**2
@@ -68,9 +72,12 @@ class SourceRelay:
         self._share = self._member_share = 1.0
         self._grants = GrantHolder(monotonic())
         self._offers = OfferTracker(settings.answer_timeout)
+        self._disk = DiskClient(Direction.READ, DONOR_READ_SIZE)
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
         self._tls_offloader = TlsOffloader(ThreadedSocket.offload_reads, lambda: self.get_grant().core_count)
-        self._encoder = StreamEncoder(self, self._offers, settings.endpoint.parse_stream(), self._workers)
+        self._encoder = StreamEncoder(
+            self, self._offers, settings.endpoint.parse_stream(), self._workers, self._disk
+        )
         self._stream_format: StreamFormat | None = None
         self._max_end_offset = self._sent_offset = 0
         self._has_capacity_changed, self._has_donor = asyncio.Event(), asyncio.Event()
@@ -91,10 +98,13 @@ class SourceRelay:
             data_size=self._encoder.data_offset,
             link_size=self._buffer.end_offset,
             cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
+            disk_wait_seconds=self._disk.wait_seconds,
             link_wait_seconds=self._link_stopwatch.get_seconds(),
         )
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:
+        if update.disk_socket is not None:
+            self._disk.socket_path = update.disk_socket
         if update.grant:
             self._grants.renew_grant(update.grant, monotonic())
         self._share = update.share or self._share

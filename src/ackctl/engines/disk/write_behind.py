@@ -1,0 +1,74 @@
+"""Writes a process's buffered files back in small steps. Its next fsync would write them in one burst."""
+
+import contextlib
+import ctypes
+import os
+import stat
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from time import monotonic
+
+POLL_INTERVAL = 0.003
+MIN_SCAN_INTERVAL = 0.02
+MAX_SCAN_SHARE = 0.02
+_SYNC_FILE_RANGE_WRITE = 2
+"""A flag that waits would also consume a write error, which a later fsync of the process must report."""
+
+_sync_file_range = ctypes.CDLL(None).sync_file_range
+_sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
+
+
+class WriteBehind:
+    """Runs in its own thread until `stop`, or until the process exits or denies access."""
+
+    def __init__(self, pid: int, device_number: int, get_step_size: Callable[[], int]) -> None:
+        self._directory = Path(f"/proc/{pid}")
+        self._device_number = device_number
+        self._get_step_size = get_step_size
+        self._descriptors: dict[tuple[str, int], int | None] = {}
+        """By the process's descriptor and its inode. None for a file that has no buffered writes."""
+        self._is_stopped = threading.Event()
+        threading.Thread(target=self._run, daemon=True).start()
+
+    def stop(self) -> None:
+        self._is_stopped.set()
+
+    def _run(self) -> None:
+        scan_at, flushed_size = 0.0, 0
+        with contextlib.suppress(OSError), (self._directory / "io").open("rb", buffering=0) as counters:
+            while not self._is_stopped.wait(POLL_INTERVAL):
+                # `wchar` omits asynchronous writes, which are direct.
+                written_size = int(os.pread(counters.fileno(), 64, 0).split()[3])
+                if written_size - flushed_size < self._get_step_size():
+                    continue
+                flushed_size = written_size
+                for descriptor in filter(None, self._descriptors.values()):
+                    _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
+                if (now := monotonic()) >= scan_at:
+                    self._replace_descriptors(self._open_files())
+                    scan_at = now + max(MIN_SCAN_INTERVAL, (monotonic() - now) / MAX_SCAN_SHARE)
+        self._replace_descriptors({})
+
+    def _replace_descriptors(self, descriptors: dict[tuple[str, int], int | None]) -> None:
+        for key, descriptor in self._descriptors.items():
+            if descriptor and key not in descriptors:
+                os.close(descriptor)
+        self._descriptors = descriptors
+
+    def _open_files(self) -> dict[tuple[str, int], int | None]:
+        descriptors = {}
+        for entry in os.scandir(self._directory / "fd"):
+            with contextlib.suppress(OSError):
+                status = entry.stat()
+                if stat.S_ISREG(status.st_mode) and status.st_dev == self._device_number:
+                    key = entry.name, status.st_ino
+                    descriptors[key] = (
+                        self._descriptors[key] if key in self._descriptors else self._open(entry)
+                    )
+        return descriptors
+
+    def _open(self, entry: os.DirEntry[str]) -> int | None:
+        flags = int((self._directory / "fdinfo" / entry.name).read_bytes().split()[3], 8)
+        is_buffered = flags & os.O_ACCMODE != os.O_RDONLY and not flags & os.O_DIRECT
+        return os.open(entry.path, os.O_RDONLY | os.O_NONBLOCK) if is_buffered else None
