@@ -31,6 +31,7 @@ from ackctl.agent.jobs.scheduler import JobScheduler
 from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.peers import PeerClient
 from ackctl.agent.resources.deletion import DeletionPacer
+from ackctl.agent.resources.disk_limiters import DiskLimiters
 from ackctl.agent.resources.relay_process import stop_relays
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.timing import RATE_WINDOW, wait_for_event
@@ -80,6 +81,7 @@ class HostServices:
     list_instances: Callable[[], Iterable["Instance"]]
     deletion_pacer: DeletionPacer
     jobs: JobScheduler
+    disk_limiters: DiskLimiters
     push_observation: Callable[[Observation], None]
     is_controller_connected: Callable[[], bool]
     probe_controllers: Callable[[str], bool]

@@ -46,6 +46,8 @@ class InstancePacing:
         self.ack_waits = AckWaitMeter()
         self.write_state = WriteState()
         """Of the cluster's primary. It is current only while the instance has a job."""
+        self.device_rate = 0.0
+        """The bytes per second of all processes on the disk, while its limiter runs."""
         self._state_file = state_file
         self._settings = settings
         self._peers = peers
@@ -76,7 +78,7 @@ class InstancePacing:
         if override is None and not self._settings.paces_clones:
             override = PacingOverride(mode=PacingMode.UNPACED)
         priority = Priority.REPAIR if self.write_state.has_write_outage else Priority.NORMAL
-        return Demand(configuration.instance, priority, override)
+        return Demand(configuration.instance, priority, override, device_rate=self.device_rate)
 
     def is_paced(self) -> bool:
         return self.create_demand().is_paced

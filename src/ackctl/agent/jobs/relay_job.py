@@ -14,12 +14,12 @@ class RelayJob:
         self._max_rate = 1
 
     async def exchange_update(
-        self, limits: RelayLimits | None = None, engine_cpu_seconds: float = 0.0
+        self, disk_socket: str, limits: RelayLimits | None = None, engine_cpu_seconds: float = 0.0
     ) -> RelayStatus | None:
         """`engine_cpu_seconds` is the total of a process that only serves the relay."""
         grant = self._job.grant
         share = min(1.0, grant.rate / self._max_rate) if grant.rate else 1.0
-        if status := await self._relay.exchange_update(RelayUpdate(limits, share, grant)):
+        if status := await self._relay.exchange_update(RelayUpdate(limits, share, grant, disk_socket)):
             self._max_rate = status.max_rate
             self._job.report_usage(
                 replace(

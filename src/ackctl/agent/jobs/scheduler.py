@@ -14,6 +14,7 @@ from ackctl.agent.jobs.workers import WorkerPool
 from ackctl.agent.resources.allocator import Demand, Direction, Priority, allocate_resources
 from ackctl.agent.resources.meters import HostMeter, JobMeter
 from ackctl.agent.timing import align_poll_interval
+from ackctl.engines.disk.messages import DiskCapacity
 from ackctl.protocol.grant import Grant, Usage
 from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity, Limit
 
@@ -138,7 +139,8 @@ class WorkerJob(Job):
 
 
 class JobScheduler:
-    def __init__(self) -> None:
+    def __init__(self, get_learned_capacity: Callable[[], DiskCapacity] = DiskCapacity) -> None:
+        self._get_learned_capacity = get_learned_capacity
         self.workers = WorkerPool()
         self.declared_capacity = DeclaredCapacity()
         self._jobs: list[Job] = []
@@ -146,12 +148,12 @@ class JobScheduler:
         self._meter = HostMeter()
 
     def get_capacity(self) -> HostCapacity | None:
-        declared = self.declared_capacity
+        declared, learned = self.declared_capacity, self._get_learned_capacity()
         capacity = HostCapacity(
-            disk_read_bandwidth=declared.disk_bandwidth,
-            disk_write_bandwidth=declared.disk_bandwidth,
-            disk_read_iops=declared.disk_iops,
-            disk_write_iops=declared.disk_iops,
+            disk_read_bandwidth=declared.disk_bandwidth or learned.read_bandwidth or None,
+            disk_write_bandwidth=declared.disk_bandwidth or learned.write_bandwidth or None,
+            disk_read_iops=declared.disk_iops or learned.read_iops or None,
+            disk_write_iops=declared.disk_iops or learned.write_iops or None,
             link_bandwidth=declared.link_bandwidth,
         )
         return None if capacity == HostCapacity() else capacity

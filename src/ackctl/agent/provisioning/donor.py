@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.jobs.relay_job import RelayJob
 from ackctl.agent.jobs.scheduler import JobKind
+from ackctl.agent.provisioning.disk_pacing import ensure_disk_limiter
 from ackctl.agent.resources.relay_process import (
     SOURCE_DIRECTORY_PREFIX,
     RelayProcess,
@@ -102,7 +103,7 @@ class CloneSources:
         with self._instance.pacing.open_job(JobKind.SOURCE) as job:
             relay_job = RelayJob(job, relay)
             while relay.is_running():
-                await relay_job.exchange_update()
+                await relay_job.exchange_update(ensure_disk_limiter(self._instance))
                 await asyncio.sleep(align_poll_interval(RELAY_POLL_INTERVAL))
 
     def _list_running_relays(self) -> list[RelayProcess]:

@@ -9,6 +9,7 @@ from ackctl.agent.instance.instance import Instance
 from ackctl.agent.jobs.relay_job import RelayJob
 from ackctl.agent.jobs.scheduler import Job
 from ackctl.agent.peers import PeerError, PeerRefusalError
+from ackctl.agent.provisioning.disk_pacing import ensure_disk_limiter
 from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest, start_relay
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
@@ -74,7 +75,8 @@ class ChainMembership:
         if self.has_relay():
             self._needs_source.set()
             cpu_seconds = read_cpu_seconds(self._instance.engine.find_process())
-            status = await self._relay_job.exchange_update(self._request.limits, cpu_seconds)
+            disk_socket = ensure_disk_limiter(self._instance)
+            status = await self._relay_job.exchange_update(disk_socket, self._request.limits, cpu_seconds)
             self.status = status or self.status
             if status and not status.is_source_silent:
                 self._unanswered_since = None

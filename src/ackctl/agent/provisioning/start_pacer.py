@@ -1,24 +1,24 @@
-"""Paces a recipient's initialization, page check and first recovery, for the other clusters of its host.
+"""Paces a recipient's processes until it acks or serves, for the other instances of its host.
 
-No engine limits that work, so the agent suspends the process for a part of each period. It is no member yet.
+No engine limits its initialization, recovery or cache load, so the process is suspended for milliseconds.
 """
 
 import asyncio
 import contextlib
+import time
 
 import psutil
 
 from ackctl.agent.instance.instance import Instance
-from ackctl.agent.jobs.scheduler import Job, JobKind
-from ackctl.protocol.configuration import CloneOrder, Lifecycle
+from ackctl.agent.jobs.scheduler import JobKind
+from ackctl.agent.provisioning.process_pacer import CatchUpProgress, ProcessPacer
+from ackctl.engines.disk.messages import ProcessJob
+from ackctl.protocol.configuration import CloneOrder, Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
-PERIOD = 0.02
 PHASE_POLL_INTERVAL = 0.25
-MIN_RUNNING_SHARE = 1 / 4
-CHECK_RUN_DURATION = 0.005
-MIN_CHECK_SHARE = 1 / 64
-"""The page check only reads, so it would otherwise still take much of a disk."""
+MIN_START_CPU_SHARE = 1 / 4
+MIN_CHECK_CPU_SHARE = 1 / 16
 CHECK_MARKER_FILE = "check.paced"
 """Has the PID of a check that may be suspended, so that the next agent ends it."""
 MARKER_FILE = "start.paced"
@@ -26,42 +26,56 @@ MARKER_FILE = "start.paced"
 
 
 async def pace_first_start(instance: Instance) -> None:
-    """Return once a process has answered from the instance's data."""
+    """Return once the instance has served clients."""
     _resume_process(instance)
     _kill_abandoned_check(instance)
-    while instance.state_file.current.configuration.lifecycle is Lifecycle.RUNNING and (
-        instance.state_file.current.provisioning.phase
-        not in (ProvisioningPhase.CATCHING_UP, ProvisioningPhase.READY)
+    progress = CatchUpProgress()
+    while (state := instance.state_file.current).configuration.lifecycle is Lifecycle.RUNNING and (
+        state.provisioning.phase is not ProvisioningPhase.READY
     ):
-        if _is_starting(instance):
-            try:
-                with instance.pacing.open_job(JobKind.FIRST_START) as job:
-                    await _run_duty_cycle(instance, job)
-            finally:
-                _resume_process(instance)
-        await asyncio.sleep(PHASE_POLL_INTERVAL)
+        marker_path = instance.engine.context.runtime_directory / MARKER_FILE
+        with contextlib.closing(ProcessPacer(instance, marker_path)) as pacer:
+            if _is_starting(instance):
+                await _pace_start(instance, pacer)
+            elif _is_copying(instance):
+                while _is_copying(instance):
+                    process = instance.engine.find_process()
+                    await pacer.pace_process(ProcessJob(process.pid, has_permits=True) if process else None)
+            elif _is_catching_up(instance):
+                await _pace_catch_up(instance, pacer, progress)
+            else:
+                await asyncio.sleep(PHASE_POLL_INTERVAL)
 
 
 async def pace_clone_check(instance: Instance, pid: int) -> None:
     """Return when the process has exited. A caller that cancels this must kill the process."""
-    path = instance.engine.context.runtime_directory / CHECK_MARKER_FILE
+    with (
+        instance.pacing.open_job(JobKind.PAGE_CHECK) as job,
+        contextlib.closing(
+            ProcessPacer(instance, instance.engine.context.runtime_directory / CHECK_MARKER_FILE)
+        ) as pacer,
+        contextlib.suppress(psutil.Error),
+    ):
+        process = psutil.Process(pid)
+        while process.is_running():
+            share = max(MIN_CHECK_CPU_SHARE, job.grant.duty_cycle)
+            await pacer.pace_process(ProcessJob(pid, max_running_share=share))
 
-    async def run_duty_cycle(job: Job) -> None:
-        with contextlib.suppress(psutil.Error, OSError):
-            process = psutil.Process(pid)
-            path.write_text(str(pid))
-            while process.is_running():
-                if (share := max(MIN_CHECK_SHARE, job.grant.duty_cycle)) < 1:
-                    process.suspend()
-                    await asyncio.sleep(CHECK_RUN_DURATION * (1 / share - 1))
-                    process.resume()
-                await asyncio.sleep(CHECK_RUN_DURATION if share < 1 else PERIOD)
 
-    try:
-        with instance.pacing.open_job(JobKind.PAGE_CHECK) as job:
-            await run_duty_cycle(job)
-    finally:
-        path.unlink(missing_ok=True)
+async def _pace_start(instance: Instance, pacer: ProcessPacer) -> None:
+    with instance.pacing.open_job(JobKind.FIRST_START) as job:
+        while _is_starting(instance):
+            is_shared = any(other.cluster != instance.cluster for other in instance.host.list_instances())
+            share = max(MIN_START_CPU_SHARE, job.grant.duty_cycle) if is_shared else 1.0
+            process = instance.engine.find_process()
+            await pacer.pace_process(ProcessJob(process.pid, max_running_share=share) if process else None)
+
+
+async def _pace_catch_up(instance: Instance, pacer: ProcessPacer, progress: CatchUpProgress) -> None:
+    while _is_catching_up(instance):
+        progress.add_lag(instance.observation.lag_seconds if instance.observation else None, time.monotonic())
+        process, share = instance.engine.find_process(), progress.min_running_share
+        await pacer.pace_process(ProcessJob(process.pid, min_running_share=share) if process else None)
 
 
 def _kill_abandoned_check(instance: Instance) -> None:
@@ -79,21 +93,26 @@ def _is_starting(instance: Instance) -> bool:
         state.provisioning.phase in (ProvisioningPhase.INITIALIZING, ProvisioningPhase.RECOVERING)
         and isinstance(state.configuration.provisioning, CloneOrder)
         and state.configuration.incarnation is None
+        and state.configuration.lifecycle is Lifecycle.RUNNING
     )
 
 
-async def _run_duty_cycle(instance: Instance, job: Job) -> None:
-    while _is_starting(instance):
-        share = max(MIN_RUNNING_SHARE, job.grant.duty_cycle)
-        is_shared = any(other.cluster != instance.cluster for other in instance.host.list_instances())
-        if share < 1 and is_shared and (process := instance.engine.find_process()):
-            with contextlib.suppress(psutil.Error, OSError):
-                if not (path := instance.engine.context.runtime_directory / MARKER_FILE).exists():
-                    path.touch()
-                process.suspend()
-                await asyncio.sleep(PERIOD * (1 - share))
-                process.resume()
-        await asyncio.sleep(PERIOD * share)
+def _is_copying(instance: Instance) -> bool:
+    state = instance.state_file.current
+    return state.provisioning.phase is ProvisioningPhase.COPYING and not state.configuration.is_final
+
+
+def _is_catching_up(instance: Instance) -> bool:
+    """A failover waits for a fenced replica, and a backup for a held one."""
+    state = instance.state_file.current
+    configuration, role = state.configuration, state.configuration.role
+    return (
+        state.provisioning.phase is ProvisioningPhase.CATCHING_UP
+        and configuration.lifecycle is Lifecycle.RUNNING
+        and isinstance(role, ReplicaRole)
+        and role.source is not None
+        and not (role.acking or role.serving or configuration.is_held)
+    )
 
 
 def _resume_process(instance: Instance) -> None:

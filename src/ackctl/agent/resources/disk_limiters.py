@@ -16,7 +16,7 @@ import structlog
 from ackctl.engines.disk.capacity_file import load_capacity
 from ackctl.engines.disk.client import LimiterConnection, connect_to_limiter, shorten_socket_path
 from ackctl.engines.disk.device import get_counters_path
-from ackctl.engines.disk.messages import DiskCapacity, DiskReport, JobUpdate
+from ackctl.engines.disk.messages import CapacityDeclaration, DiskCapacity, DiskReport
 
 LIMITER_COMMAND = (sys.executable, "-m", "ackctl.engines.disk")
 POLL_INTERVAL = 0.5
@@ -31,12 +31,13 @@ class DeviceLimiter:
         self._capacity_path = state_directory / f"{os.statvfs(directory).f_fsid:x}.json"
         self.report = DiskReport(capacity=load_capacity(self._capacity_path))
         self.declared_capacity = DiskCapacity()
-        self._directory, self._used_at = directory, -math.inf
+        self.directory = directory
+        """Where the process creates its probe files."""
+        self._used_at = -math.inf
         self._task: asyncio.Task[None] | None = None
 
-    def ensure_running(self, directory: Path) -> None:
-        """The limiter creates its probe files in `directory`."""
-        self._directory, self._used_at = directory, time.monotonic()
+    def ensure_running(self) -> None:
+        self._used_at = time.monotonic()
         if self._task is None or self._task.done():
             self._ensure_process()
             self._task = asyncio.create_task(self._poll_reports())
@@ -48,7 +49,8 @@ class DeviceLimiter:
     async def _poll_reports(self) -> None:
         with contextlib.closing(LimiterConnection(self.socket_path)) as connection:
             while time.monotonic() - self._used_at < USAGE_TIMEOUT:
-                if report := await connection.exchange_message(JobUpdate(self.declared_capacity), DiskReport):
+                declaration = CapacityDeclaration(self.declared_capacity)
+                if report := await connection.exchange_message(declaration, DiskReport):
                     self.report = report
                 else:
                     self._ensure_process()
@@ -75,7 +77,7 @@ class DeviceLimiter:
             listener.listen()
             with path.with_suffix(".log").open("wb") as log_file:
                 child = subprocess.Popen(
-                    [*LIMITER_COMMAND, self._directory.absolute(), self._capacity_path],
+                    [*LIMITER_COMMAND, self.directory.absolute(), self._capacity_path],
                     cwd="/",
                     stdin=listener.fileno(),
                     stdout=log_file,
@@ -87,25 +89,20 @@ class DeviceLimiter:
 
 class DiskLimiters:
     def __init__(self, state_directory: Path) -> None:
-        self._state_directory = state_directory.absolute() / "disks"
+        self._directory = state_directory.absolute() / "disks"
         self._limiters: dict[int, DeviceLimiter] = {}
-        self.declared_capacity = DiskCapacity()
+        self._own_limiter = self._find_limiter(state_directory)
 
-    def set_declared_capacity(self, bandwidth: float, iops: float) -> None:
-        """Both apply to each direction of each device. 0 lets the limiters learn the value."""
-        self.declared_capacity = DiskCapacity(bandwidth, iops, bandwidth, iops)
+    def ensure_limiter(self, directory: Path, declared_capacity: DiskCapacity) -> DeviceLimiter | None:
+        """Return None for a file system that has no counters. Call at least once a second."""
+        if limiter := self._find_limiter(directory):
+            limiter.declared_capacity = declared_capacity
+            limiter.ensure_running()
+        return limiter
 
-    def ensure_limiter(self, directory: Path) -> str:
-        """Return the path of its socket, or "" for a file system that has no counters. Call every second."""
-        if (limiter := self._find_limiter(directory)) is None:
-            return ""
-        limiter.declared_capacity = self.declared_capacity
-        limiter.ensure_running(directory)
-        return limiter.socket_path
-
-    def get_report(self, directory: Path) -> DiskReport | None:
-        limiter = self._find_limiter(directory)
-        return limiter.report if limiter else None
+    def get_learned_capacity(self) -> DiskCapacity:
+        """Of the device that holds the state directory, and so the data of each new instance."""
+        return self._own_limiter.report.capacity if self._own_limiter else DiskCapacity()
 
     def close(self) -> None:
         for limiter in self._limiters.values():
@@ -113,9 +110,10 @@ class DiskLimiters:
 
     def _find_limiter(self, directory: Path) -> DeviceLimiter | None:
         with contextlib.suppress(OSError):
-            if (number := directory.stat().st_dev) not in self._limiters and get_counters_path(
-                number
-            ).exists():
-                self._limiters[number] = DeviceLimiter(self._state_directory, directory)
-            return self._limiters.get(number)
+            number = directory.stat().st_dev
+            if number not in self._limiters and get_counters_path(number).exists():
+                self._limiters[number] = DeviceLimiter(self._directory, directory)
+            if (limiter := self._limiters.get(number)) and not limiter.directory.exists():
+                limiter.directory = directory
+            return limiter
         return None

@@ -26,6 +26,7 @@ from ackctl.agent.provisioning.start_pacer import pace_first_start
 from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.resources.cpu_priority import CpuMonitor
 from ackctl.agent.resources.deletion import DeletionPacer
+from ackctl.agent.resources.disk_limiters import DiskLimiters
 from ackctl.agent.settings import AgentSettings
 from ackctl.agent.storage import tombstones
 from ackctl.agent.storage.host_monitor import HostDiskMonitor
@@ -71,7 +72,8 @@ class Host:
         deletion_pacer = DeletionPacer(self._directory / TRASH_DIRECTORY_NAME)
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self.cpu = CpuMonitor(settings.cpu_shortage_percent)
-        self.jobs = JobScheduler()
+        disk_limiters = DiskLimiters(self._directory.parent)
+        self.jobs = JobScheduler(disk_limiters.get_learned_capacity)
         peers = PeerClient(settings, http_session)
         self.leases = LeaseExchange(peers)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
@@ -84,6 +86,7 @@ class Host:
             list_instances=lambda: self.instances.values(),
             deletion_pacer=deletion_pacer,
             jobs=self.jobs,
+            disk_limiters=disk_limiters,
             push_observation=self._push_observation,
             is_controller_connected=lambda: bool(self.controller_probes),
             probe_controllers=self._probe_controllers,
@@ -138,6 +141,7 @@ class Host:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._services.disk_limiters.close()
         await self.leases.close()
         await asyncio.gather(*(instance.engine.disconnect() for instance in self.instances.values()))
 

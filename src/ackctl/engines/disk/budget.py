@@ -160,7 +160,7 @@ class DiskBudget:
             for limit, throughput in zip(self.limits, throughputs, strict=True):
                 limit.record_throughput(throughput)
         self.report = DiskReport(
-            capacity=DiskCapacity(*(limit.capacity for limit in self.limits)),
+            capacity=DiskCapacity(*(0.0 if limit.is_declared else limit.capacity for limit in self.limits)),
             is_limiting=self._delayed_duration > WINDOW_DURATION / 4,
             byte_rate=sum(throughputs[::2]),
             request_rate=sum(throughputs[1::2]),

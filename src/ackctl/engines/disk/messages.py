@@ -5,7 +5,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 MAX_MESSAGE_SIZE = 1024
-MIN_RUNNING_SHARE = 0.01
+MIN_RUNNING_SHARE = 0.02
 DUTY_CYCLE_PERIOD = 0.02
 
 
@@ -25,7 +25,7 @@ class DiskCapacity(Struct, frozen=True):
 
 class DiskReport(Struct, frozen=True, kw_only=True):
     capacity: DiskCapacity = DiskCapacity()
-    """Declared, or learned from stalls that have recurred."""
+    """Learned from stalls that have recurred. A declared value is omitted."""
     is_limiting: bool = False
     """Jobs have waited for over a quarter of the last second."""
     byte_rate: float = 0.0
@@ -49,8 +49,12 @@ class Permit(Struct, frozen=True):
     """The bytes per second that the device is known to sustain."""
 
 
-class ProcessJob(Struct, frozen=True):
-    """A process whose buffered writes the limiter writes back, and which it suspends above the budget."""
+class ProcessJob(Struct, frozen=True, tag=True):
+    """Answered with a `DiskReport`.
+
+    Until the connection ends, the limiter writes the process's buffered files back, and suspends it above
+    the budget.
+    """
 
     pid: int
     has_permits: bool = False
@@ -60,8 +64,7 @@ class ProcessJob(Struct, frozen=True):
     """The CPU budget. Two parties that suspend one process would resume it for each other."""
 
 
-class JobUpdate(Struct, frozen=True, tag=True):
-    """Answered with a `DiskReport`. `process` applies until the next update or the end of the connection."""
+class CapacityDeclaration(Struct, frozen=True, tag=True):
+    """Answered with a `DiskReport`."""
 
-    declared_capacity: DiskCapacity = DiskCapacity()
-    process: ProcessJob | None = None
+    capacity: DiskCapacity

@@ -51,6 +51,8 @@ class RateLimit:
     def declare_capacity(self, capacity: float) -> None:
         if capacity and (capacity != self.capacity or not self.is_declared):
             self.capacity, self.rate = capacity, CRUISE_SHARE * capacity
+        elif self.is_declared and not capacity:
+            self.capacity = 0.0
         self.is_declared = capacity > 0
 
     def charge_usage(self, amount: float, elapsed: float, now: float) -> None:

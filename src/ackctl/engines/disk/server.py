@@ -14,9 +14,9 @@ from ackctl.engines.disk.device import Device
 from ackctl.engines.disk.messages import (
     DUTY_CYCLE_PERIOD,
     MAX_MESSAGE_SIZE,
+    CapacityDeclaration,
     Direction,
     DiskCapacity,
-    JobUpdate,
     PermitRequest,
     ProcessJob,
 )
@@ -27,9 +27,9 @@ QUEUE_SAMPLE_INTERVAL = 0.0001
 IDLE_SAMPLE_INTERVAL = 0.25
 ACTIVITY_DURATION = 1.0
 """The probes continue for this long after a request for a permit."""
-EXIT_DELAY = 10.0
+EXIT_DELAY = 1.0
 
-_DECODER = msgspec.msgpack.Decoder(PermitRequest | JobUpdate)
+_DECODER = msgspec.msgpack.Decoder(PermitRequest | ProcessJob | CapacityDeclaration)
 
 
 class LimitedProcess:
@@ -137,10 +137,12 @@ class LimiterServer:
             return
         if isinstance(message, PermitRequest):
             self._requests[connection] = message
+            return
+        if isinstance(message, ProcessJob):
+            self._set_process(connection, message)
         else:
-            self._budget.declare_capacity(message.declared_capacity)
-            self._set_process(connection, message.process)
-            _send_message(connection, self._budget.report)
+            self._budget.declare_capacity(message.capacity)
+        _send_message(connection, self._budget.report)
 
     def _set_process(self, connection: socket.socket, job: ProcessJob | None) -> None:
         process = self._processes.get(connection)

@@ -20,10 +20,12 @@ from ackctl.engines.clone_stream import (
     DonorConnection,
     PageFile,
     RecipientPort,
+    SplitBlocks,
     StreamParser,
     StreamRange,
     accept_connections,
 )
+from ackctl.engines.mysql.cloning.block_splitter import BlockSplitter
 from ackctl.engines.mysql.connection.wire import (
     HEADER_SIZE,
     OK_PACKET,
@@ -144,6 +146,9 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
                 location = StreamRange(0, path, offset + size - len(kind), page_file)
             else:
                 yield StreamRange(size - len(kind))
+
+    def create_block_splitter(self) -> SplitBlocks:
+        return BlockSplitter().split_blocks
 
     def list_basis_paths(self, path: str) -> list[str]:
         """A recipient adds the suffix to the files that it already has, until it restarts."""
