@@ -36,6 +36,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A log reader resumed with commits that a failover had discarded](decisions/failover-marks.md)
 - [Fast catch-up on MySQL](decisions/fast-catch-up.md). **Partly superseded** by [batched-catch-up](decisions/batched-catch-up.md).
 - [Bounding the duration of a failover](decisions/flow-control.md)
+- [The applier of a serving replica](decisions/serving-applier.md)
 - [Keeping fault tests strict](decisions/fault-test-strictness.md)
 - [Claims on slots and clone budgets](decisions/fleet-claims.md)
 - [Growing a whole fleet with uneven zones](decisions/fleet-growth.md)

@@ -6,10 +6,9 @@ from pathlib import Path
 import ackctl
 from ackctl.engines.mysql.clients import locks
 from ackctl.engines.mysql.connection import worker_table
-from ackctl.engines.mysql.replica import backlog_tuning
 
 TABLE_NAME = "replication_applier_status_by_worker"
-JOIN_QUERIES = (backlog_tuning._WORKERS_QUERY, locks._APPLIER_BLOCKERS_QUERY)
+JOIN_QUERIES = (locks._APPLIER_BLOCKERS_QUERY,)
 
 
 def test_only_one_module_names_the_table():

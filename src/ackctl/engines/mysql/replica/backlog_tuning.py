@@ -1,6 +1,6 @@
 """Saves context switches while the applier has a backlog. It changes neither durability nor commit order.
 
-journal/decisions/fast-catch-up.md has the measurements.
+journal/decisions/fast-catch-up.md and journal/decisions/serving-applier.md have the measurements.
 """
 
 import contextlib
@@ -8,23 +8,21 @@ import math
 import os
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import psutil
 
 from ackctl.engines.mysql.configuration.files import LOG_WRITER_THREADS
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
-from ackctl.engines.mysql.connection.worker_table import WORKER_TABLE
+from ackctl.engines.mysql.replica.thread_scheduling import MIN_REAL_TIME_CORE_COUNT, schedule_threads
+from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.node.engine_status import EngineStatus
 
 MIN_BACKLOG_COUNT = 1000
 """Transactions that are received and not applied. An applier that keeps up has fewer, at any commit rate."""
 HOLD_DURATION = 60.0
 """Seconds after the last backlog, so that an applier near its limit keeps the settings."""
-
-_WORKERS_QUERY = (
-    f"SELECT thread_os_id AS os_id FROM performance_schema.threads JOIN {WORKER_TABLE} USING (thread_id)"
-)
+MIN_REAL_TIME_PROGRESS = 500
+"""Transactions between two statuses. Only many short ones gain from a real-time policy."""
 
 
 class BacklogTuner:
@@ -33,15 +31,24 @@ class BacklogTuner:
     def __init__(self, session: SerialSession, find_process: Callable[[], psutil.Process | None]) -> None:
         self._session = session
         self._find_process = find_process
-        self._needed_until = -math.inf
+        self._needed_until = self._real_time_until = -math.inf
+        self._applied_count = math.inf
+        self._may_use_real_time = True
         self._is_tuned: bool | None = None
         """None while the server may have the settings of an earlier agent or of an interrupted change."""
 
     def add_status(self, status: EngineStatus) -> None:
+        progress, self._applied_count = len(status.applied_set) - self._applied_count, len(status.applied_set)
         if not status.is_read_only:
             self._needed_until = -math.inf
-        elif len(status.held_set) - len(status.applied_set) >= MIN_BACKLOG_COUNT:
+        elif len(status.held_set) - self._applied_count >= MIN_BACKLOG_COUNT:
             self._needed_until = time.monotonic() + HOLD_DURATION
+            # A copy that still catches up is background work, which must yield to its neighbors.
+            if status.is_gate_open and progress >= MIN_REAL_TIME_PROGRESS:
+                self._real_time_until = self._needed_until
+        # A long statement would occupy its core without a pause.
+        if (sample := status.activities.get(ActivityKind.APPLY)) and sample.detail:
+            self._real_time_until = -math.inf
 
     async def reconcile_settings(self) -> list[str]:
         """There are no warnings to return."""
@@ -58,15 +65,18 @@ class BacklogTuner:
             # A running server can lack them through an earlier release, or the default of MySQL 9.
             await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
         if hasattr(os, "SCHED_BATCH") and (process := self._find_process()):
-            await set_worker_policy(session, process.pid, is_batch=is_tuned)
+            # The server may have exited, or may have another user.
+            with contextlib.suppress(OSError):
+                await self._schedule_workers(session, process.pid, is_tuned=is_tuned)
         self._is_tuned = is_tuned
 
-
-async def set_worker_policy(session: Session, pid: int, *, is_batch: bool) -> None:
-    """A woken batch thread does not preempt the thread that woke it, which may still hold their mutex."""
-    old, new = (os.SCHED_OTHER, os.SCHED_BATCH) if is_batch else (os.SCHED_BATCH, os.SCHED_OTHER)
-    for thread_id in (row["os_id"] for row in await session.execute(_WORKERS_QUERY)):
-        # The thread may have exited, or the server may have another user or PID namespace.
-        with contextlib.suppress(OSError):
-            if Path(f"/proc/{pid}/task/{thread_id}").exists() and os.sched_getscheduler(thread_id) == old:
-                os.sched_setscheduler(thread_id, new, os.sched_param(0))
+    async def _schedule_workers(self, session: Session, pid: int, *, is_tuned: bool) -> None:
+        is_real_time = is_tuned and self._may_use_real_time and time.monotonic() < self._real_time_until
+        if is_real_time and len(os.sched_getaffinity(pid)) >= MIN_REAL_TIME_CORE_COUNT:
+            try:
+                await schedule_threads(session, pid, os.SCHED_RR)
+                return
+            except PermissionError:
+                self._may_use_real_time = False
+        # A woken batch thread does not preempt the thread that woke it, which may still hold their mutex.
+        await schedule_threads(session, pid, os.SCHED_BATCH if is_tuned else os.SCHED_OTHER)

@@ -1,0 +1,39 @@
+# The applier of a serving replica
+
+## Problem
+
+Serving replicas applied 6,000 to 7,300 transactions/s, and the user's peak is 20,000. Commit order is a serial chain of thread wake-ups,
+and a transaction needs 500 to 750 µs of CPU and nine context switches. This entry has the changes that keep both fsyncs and the order.
+
+## Method
+
+The machine was shared, with a load average of 60 to 95, and other work ran on the same seven cores and the same disk. Whole runs of one setting ranged from
+2,400 to 4,200/s, which hid every effect. `benchmarks/mysql_serving_apply.py` therefore keeps one replica for each variant, and runs them in turns of one second while
+the others are suspended. The table has the median ratio of a round's turns, with its quartiles. MySQL was 8.4.2, without encryption.
+
+| Against 64 workers with `SCHED_BATCH` | Inserts, 16 turns | Payments, 22 turns |
+|---|---|---|
+| That baseline | 3,500/s, 617 µs each | 2,300/s, 750 µs each |
+| 128 workers | 1.02 (0.88 to 1.25) | |
+| **A real-time policy on three cores (chosen)** | 1.47 (1.33 to 1.63), with `SCHED_FIFO` | 1.64 (1.22 to 1.97), with `SCHED_RR` |
+| `GTID_ONLY` | 1.24 (1.16 to 1.33), 485 µs | 1.33 (0.99 to 1.53), 617 µs |
+| No guard | 1.01 (0.79 to 1.21) | 1.15 (1.01 to 1.31) |
+
+In three whole runs each, 256 workers, nice -5, and the three cores without a real-time policy were within the noise. From those runs I had also expected 30% of 128 workers, which the turns refuted.
+
+## Real-time scheduling
+
+Part of this gain is CPU time taken from the other work. On a quieter machine a prototype gained about 30%, without fsyncs.
+
+- The workers get half of the cores, and all instances choose the same half, so nothing else can starve. The coordinator and the receiver get the other half:
+  in the prototype, a coordinator on the workers' cores fell to a fifth of its rate.
+- `SCHED_RR` instead of `SCHED_FIFO` makes the workers of two instances take turns.
+- An ordinary thread on the same cores woke up 2.8 ms late at p99, against 1.7 ms. So a copy that does not serve yet, and a long statement, keep `SCHED_BATCH`.
+- The shipped unit does not grant the privilege, because the effect on a neighbor's commits has not been measured.
+
+## GTID_ONLY stays off
+
+It requires `REQUIRE_ROW_FORMAT`, and `superuser.cnf` can still log a statement event, as `pt-table-checksum` does. That stops every applier.
+The only repair that keeps the relay log sets an explicit position, which excludes `SOURCE_AUTO_POSITION`, so the receivers must stay stopped until the backlog is applied.
+At a peak, one statement would thus stall writes for as long as the lag. Switching it on deletes the relay log, which needs an empty backlog, and the repairs of
+partial XA transactions and of skipped files read the applier's position, which it no longer stores. The variant stays in the benchmark.
