@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.agent.instance.clone_timer import CloneTimer, CopyMeter
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import CloneProgress, CloneTiming, InstanceState, Observation
+from ackctl.protocol.pacing import Limit, LimitKind
 from tests.support.agent_harness import REPLICA
 
 UUID = "00000000-0000-0000-0000-000000000001"
@@ -43,6 +44,15 @@ def test_timing_separates_the_phases_and_is_final_when_the_replica_serves():
     assert timer.add_observation(observe_replica(2500), True, 140) == CloneTiming(
         setup_seconds=4, restart_seconds=6, max_rate=100, copy_rate=50, apply_rate=200
     )
+
+
+@pytest.mark.parametrize("kind", list(LimitKind))
+def test_throttled_clone_measures_no_rate(kind):
+    timer = CloneTimer(max_rate=100, now=0)
+    timer.add_observation(replace(observe_copy(1), limited_by=Limit(kind, 1.0)), False, 0)
+    timer.add_observation(observe_copy(1000), False, 20)
+    is_throttled = kind in (LimitKind.OPERATOR, LimitKind.SUSPENSION)
+    assert timer.add_observation(observe_replica(1), True, 30).copy_rate == (0 if is_throttled else 50)
 
 
 def test_warm_up_is_timed_separately_from_the_catch_up():

@@ -63,6 +63,9 @@ def open_terminal(fleet, *arguments):
         (["apply", "-"], "", "declares no cluster"),
         (["resize", "payments"], "", "resize needs at least one of"),
         (["resize", "payments", "--replicas", "3", "--timeout", "5"], "", "--timeout needs --wait"),
+        (["throttle", "payments"], "", "throttle needs exactly one of"),
+        (["throttle", "payments", "--suspend", "--rate", "0B/s"], "", "throttle needs exactly one of"),
+        (["throttle", "payments", "--rate", "fast"], "", "expected a rate in bytes per second"),
         (["wait", "--timeout", "soon"], "", "'soon' is neither"),
     ],
 )

@@ -141,8 +141,9 @@ async def test_details_are_complete_and_readable_on_a_phone(page, fleet):
         reason="it can be reused",
         reason_code="",
     )
+    throttle = api.ThrottleStatus(mode="rate", rate=5 * 10**7, expires_at=0, exemption=MARKUP)
     fleet.clusters[-3] = replace(
-        payments, instances=(*payments.instances[:-1], recipient), retained_copies=(copy,)
+        payments, instances=(*payments.instances[:-1], recipient), retained_copies=(copy,), throttle=throttle
     )
     await page.set_viewport_size({"width": 360, "height": 740})
     await page.locator(".row", has_text="payments").click()
@@ -150,6 +151,8 @@ async def test_details_are_complete_and_readable_on_a_phone(page, fleet):
         page.locator("#detail"),
         *("K = 1", "floor 1", "lag 12 ms", "200 MB/s, 2 h 5 min left", "step of payments"),
         "70 GB sent as a delta at 30 MB/s",
+        "limited by the disk of db-4",
+        f"Throttle: 50 MB/s until 1970-01-01 00:00:00 UTC, but ignored while {MARKUP}",
         *("about 2 h 15 min left", "payments-2 → payments-5 → payments-4"),
     )
     await expect(page.locator(".copies td")).to_have_text(

@@ -5,6 +5,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest
 
+from ackctl.api.types import ThrottleStatus
 from ackctl.controller.http.metrics import SnapshotCollector
 from tests.support.api_statuses import FLEET, create_status
 from tests.support.programs import CHECKOUT, find_utility
@@ -17,6 +18,7 @@ def create_registry(fleet=FLEET):
     clusters = [
         create_status(
             state="resizing",
+            throttle=ThrottleStatus(mode="suspended", expires_at=2e9),
             estimated_failover_seconds=12.5,
             spec=replace(create_status().spec, max_failover_lag=30.0),
         ),
@@ -56,6 +58,14 @@ def test_state_clone_and_store_are_exported():
     assert get_value("ackctl_cluster_state", {"cluster": "closed", "state": "ready"}) == 0
     assert get_value("ackctl_clone_copied_bytes", {"cluster": "payments", "replica": "payments-4"}) == 5e11
     assert get_value("ackctl_store_available") == 0
+
+
+def test_throttle_and_the_limit_of_a_clone_are_exported():
+    get_value = create_registry().get_sample_value
+    assert get_value("ackctl_cluster_throttle", {"cluster": "payments", "mode": "suspended"}) == 1
+    assert get_value("ackctl_cluster_throttle_expiry_timestamp_seconds", {"cluster": "payments"}) == 2e9
+    labels = {"cluster": "payments", "replica": "payments-4", "kind": "disk", "host": "db-4"}
+    assert get_value("ackctl_clone_limited_by", labels) == 1e8
 
 
 def test_metrics_pass_promtool_and_include_all_that_the_alerts_use():

@@ -93,6 +93,25 @@ async def test_delayed_retry_does_not_undo_a_newer_spec(controllers, first_repli
     assert (await controllers[0].get_replica_counts())["pay"] == 5
 
 
+async def test_invalid_or_repeated_throttle_keeps_the_current_one(controllers):
+    fields = {"clusters": ("pay",), "mode": "suspended", "idempotency_key": "first"}
+    await controllers[0].call(api.THROTTLE, **fields)
+    await controllers[0].call(api.THROTTLE, clusters=("*",), mode="rate", rate=10**7)
+    await controllers[1].call(api.THROTTLE, **fields)
+    for invalid_fields, message in (
+        ({"mode": "rate"}, "needs a rate"),
+        ({"mode": "unpaced", "rate": 10**7}, "no other mode takes one"),
+        ({"mode": "rate", "rate": 0}, "expected 1MB/s to 1TB/s"),
+        ({"mode": "suspended", "duration": 0}, "expected 1s to 168h"),
+        ({"mode": "suspended", "duration": 1e300}, "expected 1s to 168h"),
+        ({"mode": "reset", "duration": 60}, "takes no duration"),
+    ):
+        with pytest.raises(ApiError, match=message):
+            await controllers[0].call(api.THROTTLE, clusters=("pay",), **invalid_fields)
+    statuses = (await controllers[1].call(api.STATUS)).clusters
+    assert [(item.throttle.mode, item.throttle.rate) for item in statuses] == [("rate", 10**7)] * 2
+
+
 async def test_one_of_concurrent_changes_meets_the_expected_generation(controllers):
     calls = [
         controllers[index % 2].call(api.RESIZE, clusters=("pay",), replicas=3 + index, expected_generation=1)

@@ -15,6 +15,7 @@ CLONE = api.CloneStatus(
     link_rate=3e7,
     has_basis=True,
     remaining_seconds=7500,
+    limited_by=api.LimitStatus(kind="disk", value=1e8, host="db-4", description="the disk of db-4"),
 )
 ROLLOUT = RolloutStatus(
     name="resize-1a2b3c4d",

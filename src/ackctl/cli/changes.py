@@ -97,6 +97,9 @@ def submit_change(
         raise CommandFailedError("\n".join(problems))
     if isinstance(request, types.VerifyRequest) and not request.skip:
         click.echo(render.format_verified_clusters(ready), err=as_json)
+    elif isinstance(request, types.ThrottleRequest):
+        lines = (f"{item.name}: {render.format_throttle(item.throttle)}" for item in ready)
+        click.echo("\n".join(lines), err=as_json)
     else:
         click.echo(format_completion(ready, generations), err=as_json)
 

@@ -25,6 +25,7 @@ _SECTIONS = {
         "resize": "changes.resize_clusters",
         "replace": "changes.replace_instance",
         "verify": "verify.verify_clusters",
+        "throttle": "throttle.throttle_clusters",
         "switchover": "changes.request_switchover",
         "failover": "changes.order_failover",
         "restart": "lifecycle.restart_clusters",

@@ -38,6 +38,9 @@ def find_unmet_results(
         yield from _check_removals((request.instance,), status)
     elif isinstance(request, types.VerifyRequest):
         yield from () if request.skip else _check_verification(client, request, status)
+    elif isinstance(request, types.ThrottleRequest):
+        if (throttle := status.throttle) and (throttle.mode, throttle.rate) != (request.mode, request.rate):
+            yield "another throttle has superseded it"
     elif isinstance(request, types.HoldRequest):
         if request.duration and all(item.name != request.instance for item in status.instances):
             yield f"{request.instance} was removed"

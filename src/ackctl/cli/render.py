@@ -21,6 +21,7 @@ from ackctl.api.types import (
     HostStatus,
     InstanceStatus,
     RetainedCopyStatus,
+    ThrottleStatus,
 )
 from ackctl.config.times import format_time
 from ackctl.config.units import format_duration, format_rate, format_size
@@ -126,6 +127,8 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
     if clone.link_bytes:
         kind = " as a delta" if clone.has_basis else ""
         terms.append(f"{format_size(clone.link_bytes)} sent{kind} at {format_rate(clone.link_rate)}")
+    if clone.limited_by:
+        terms.append(f"limited by {clone.limited_by.description}")
     if clone.remaining_seconds is not None:
         terms.append(f"{format_duration(round(clone.remaining_seconds))} left")
     if clone.stalled_seconds is not None:
@@ -133,6 +136,14 @@ def format_clone(instance: str, clone: CloneStatus) -> str:
     if clone.attempt > 1:
         terms.append(f"attempt {clone.attempt}")
     return ", ".join(terms)
+
+
+def format_throttle(throttle: ThrottleStatus | None) -> str:
+    if throttle is None:
+        return "default pacing"
+    mode = format_rate(throttle.rate) if throttle.rate else throttle.mode
+    text = f"{mode} until {format_time(throttle.expires_at)}"
+    return text + (f", but ignored while {throttle.exemption}" if throttle.exemption else "")
 
 
 def format_comparison(comparison: ComparisonStatus) -> str:
@@ -177,6 +188,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"  writes:   {_format_writes(cluster)}",
         *([f"  failover: about {format_duration(math.ceil(failover))}"] if failover else []),
         *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
+        *([f"  throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []),
         *([f"  verified: {format_time(cluster.verified_at)}"] if cluster.verified_at else []),
         *([f"  verified: failed: {cluster.verification_error}"] if cluster.verification_error else []),
         format_table(header, map(_format_instance, cluster.instances), indent="  "),
@@ -218,6 +230,7 @@ def _format_instance(instance: InstanceStatus) -> Sequence[str]:
         f"being replaced ({instance.replacement_cause})" if instance.replacement_cause else None,
         instance.difference,
         format_comparison(instance.comparison) if instance.comparison else None,
+        f"limited by {instance.limited_by.description}" if instance.limited_by else None,
         "refuses readers" if instance.is_draining else None,
         instance.busy_with,
         instance.error,
@@ -253,7 +266,9 @@ def _list_notes(instance: InstanceStatus) -> list[str]:
 
 
 def _format_notes(cluster: ClusterStatus) -> str:
-    return "; ".join(dict.fromkeys(note for instance in cluster.instances for note in _list_notes(instance)))
+    notes = [note for instance in cluster.instances for note in _list_notes(instance)]
+    notes += [f"throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []
+    return "; ".join(dict.fromkeys(notes))
 
 
 def _count_serving_replicas(cluster: ClusterStatus) -> int:

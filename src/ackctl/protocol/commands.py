@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
@@ -17,6 +18,7 @@ from ackctl.protocol.record import (
 )
 from ackctl.protocol.rows import Tables, Verification, merge_tables
 from ackctl.protocol.safety.invariant import Durability
+from ackctl.protocol.throttle import Throttle
 
 
 class CommandError(ValueError):
@@ -250,6 +252,13 @@ def waive_verification(record: ClusterRecord) -> ClusterRecord:
 
 def set_paused(record: ClusterRecord, is_paused: bool) -> ClusterRecord:
     return replace(record, is_paused=is_paused)
+
+
+def set_throttle(record: ClusterRecord, throttle: Throttle | None) -> ClusterRecord:
+    """Supersede the current throttle. None ends it."""
+    if throttle:
+        _require_in_service(record)
+    return replace(record, throttle=throttle or UNSET)
 
 
 def _require_primary(record: ClusterRecord) -> InstanceRecord:

@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from ackctl.config.spec import ClusterSpec, EngineName, SimSettings
 from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
+from ackctl.protocol.pacing import PacingMode
+from ackctl.protocol.throttle import Throttle
 
 DEFAULT_TIMINGS: dict[EngineName, CloneTiming] = {
     "sim": CloneTiming(setup_seconds=0.3, restart_seconds=0.0),
@@ -119,6 +121,7 @@ class CloneDurations:
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
+        self._max_data_rate = max(self._max_rate, MAX_ENCODED_RATE)
         self._link_share = _estimate_link_share(observations, rate_timings, has_basis=has_basis)
         rate_timings = rate_timings or list(fleet_timings)
         self.is_copy_rate_assumed = not rate_timings and spec.engine != "sim"
@@ -154,21 +157,40 @@ class CloneDurations:
             spec.warm_up_timeout, statistics.median(timing.warm_up_seconds for timing in timings)
         )
 
-    def estimate_clone(self, progress: CloneProgress | None) -> float:
+    def estimate_clone(
+        self, progress: CloneProgress | None, throttle: Throttle | None = None, now: float = 0.0
+    ) -> float:
         """Return the time until the recipient replicates. `progress` is that of a running clone."""
         if progress is None or not progress.total_bytes:
-            return self.setup_seconds + self._clone_size / self._copy_rate + self.restart_seconds
+            copy_seconds = self._estimate_copy(
+                self._clone_size, self._copy_rate, self._link_share, throttle, now
+            )
+            return self.setup_seconds + copy_seconds + self.restart_seconds
         link_rate = progress.link_rate or progress.rate
         rate = progress.rate * min(1.0, self._max_rate / link_rate) if link_rate else self._copy_rate
+        link_share = link_rate / progress.rate if progress.rate else self._link_share
         # `total_bytes` covers only the stages that have begun, of which the redo copy is the last.
         total_size = (
             progress.total_bytes if progress.recovery_size else max(progress.total_bytes, self._clone_size)
         )
-        return max(0, total_size - progress.copied_bytes) / rate + self.restart_seconds
+        size = max(0, total_size - progress.copied_bytes)
+        return self._estimate_copy(size, rate, link_share, throttle, now) + self.restart_seconds
+
+    def _estimate_copy(
+        self, size: float, rate: float, link_share: float, throttle: Throttle | None, now: float
+    ) -> float:
+        """`rate` is in bytes of data. Under a throttle it does not tell the rate after the expiry."""
+        if not (throttle and throttle.is_active(now)) or throttle.mode is PacingMode.UNPACED:
+            return size / rate
+        throttled_rate = min(throttle.rate / link_share, max(rate, self._max_data_rate))
+        throttled_seconds = throttle.expires_at - now
+        if size <= throttled_rate * throttled_seconds:
+            return size / throttled_rate if size else 0.0
+        return throttled_seconds + (size - throttled_rate * throttled_seconds) / self._copy_rate
 
     def _predict_copy_rate(self, timing: CloneTiming | None) -> float:
         """Return bytes of data per second. The cap bounds the bytes on the link."""
-        rate = min(self._max_rate / self._link_share, max(self._max_rate, MAX_ENCODED_RATE))
+        rate = min(self._max_rate / self._link_share, self._max_data_rate)
         if timing and timing.copy_rate * timing.link_share < timing.max_rate * BOTTLENECK_SHARE:
             # A clone of ackctl 0.3 that missed its cap does not tell whether the link or a host limited it.
             is_encoded = timing.link_share != 1.0

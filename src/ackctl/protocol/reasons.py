@@ -197,6 +197,13 @@ class Cloning(Reason, frozen=True):
     donor: str
 
 
+class CloneSuspended(Reason, frozen=True):
+    message_template = "the clone of {instance} is suspended"
+    action_template = "wait until the throttle expires, or run `ackctl throttle {cluster} --reset`"
+    cluster: str
+    instance: str
+
+
 class CloneStalled(Reason, frozen=True):
     message_template = (
         "the clone of {instance} from {donor} makes no progress, and restarts after {timeout:.0f} s"

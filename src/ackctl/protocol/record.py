@@ -25,6 +25,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.observation import CloneTiming
 from ackctl.protocol.rows import RowState, Verification
 from ackctl.protocol.safety.invariant import Durability, Member
+from ackctl.protocol.throttle import Throttle
 
 FIRST_EPOCH = 1
 UNREPORTED_INCARNATION = "unreported"
@@ -426,6 +427,7 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Until when each replica is held for maintenance."""
     waits_skipped_at: float | None = None
     """An operator has ended the waits for clients that began before this time."""
+    throttle: Throttle | UnsetType = UNSET
     restart: Restart | None = None
     account_secrets: AccountSecrets | UnsetType = UNSET
     decommission: Decommission | None = None

@@ -51,6 +51,9 @@ class Resources(Protocol):
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         """Return the time before which `host` may be part of a mass failure, which causes no rebuild."""
 
+    def find_throttle_obstacle(self, record: ClusterRecord) -> str | None:
+        """Return why other clusters or a disk need the clones of `record` to finish, as a clause."""
+
     def select_donors(
         self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
     ) -> list[InstanceRecord]:

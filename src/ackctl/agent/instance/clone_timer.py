@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.timing import RATE_WINDOW
 from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
+from ackctl.protocol.pacing import LimitKind
 
 MIN_RATE_DURATION = 3.0
 """Seconds. A shorter copy or catch-up measures its start and the poll interval, not a rate."""
@@ -62,7 +63,7 @@ class CloneTimer:
         self._first_byte_at: float | None = None
         self._copied_at = now
         self._copied_bytes = self._link_bytes = self._recovery_size = 0
-        self._has_basis = False
+        self._has_basis = self._is_throttled = False
         self._timing: CloneTiming | None = None
         self._attached_at = now
         self._attached_count = 0
@@ -70,6 +71,8 @@ class CloneTimer:
 
     def add_observation(self, observation: Observation, is_serving: bool, now: float) -> CloneTiming | None:
         """Return the timing once the instance serves."""
+        if (limit := observation.limited_by) and limit.kind in (LimitKind.OPERATOR, LimitKind.SUSPENSION):
+            self._is_throttled = True
         if observation.clone:
             self._add_progress(observation.clone, now)
         elif self._timing is None and observation.is_source_connected:
@@ -80,7 +83,7 @@ class CloneTimer:
         # The only preparation of a replica that does not serve yet is the warm-up.
         if self._caught_up_at is None and (is_serving or observation.preparation_blocker):
             self._caught_up_at = now
-            if (duration := now - self._attached_at) >= MIN_RATE_DURATION:
+            if (duration := now - self._attached_at) >= MIN_RATE_DURATION and not self._is_throttled:
                 applied_count = len(observation.applied_set) - self._attached_count
                 self._timing = replace(self._timing, apply_rate=applied_count / duration)
         if self._caught_up_at is None or not is_serving:
@@ -92,13 +95,15 @@ class CloneTimer:
         self._copied_bytes = max(self._copied_bytes, progress.copied_bytes)
         self._link_bytes = max(self._link_bytes, progress.link_bytes)
         self._has_basis |= progress.has_basis
+        self._max_rate = max(self._max_rate, int(progress.rate_limit))
         self._recovery_size = max(self._recovery_size, progress.recovery_size)
         if self._first_byte_at is None and progress.copied_bytes:
             self._first_byte_at = now
 
     def _create_timing(self, now: float) -> CloneTiming:
         first_byte_at = self._copied_at if self._first_byte_at is None else self._first_byte_at
-        copy_duration = self._copied_at - first_byte_at
+        # An operator's throttle says nothing about the next clone.
+        copy_duration = 0.0 if self._is_throttled else self._copied_at - first_byte_at
         return CloneTiming(
             setup_seconds=first_byte_at - self._started_at,
             restart_seconds=now - self._copied_at,

@@ -1,6 +1,6 @@
 """The requests of the controller's HTTP API."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -11,6 +11,8 @@ from ackctl.config.spec import ClusterSpec, HostSpec
 MAX_REQUEST_SIZE = 8 * 1024**2
 MAX_POLL_TIMEOUT = 60.0
 MAX_HOLD_DURATION = 7 * 86400.0
+DEFAULT_THROTTLE_DURATION = 3600.0
+MAX_THROTTLE_DURATION = 7 * 86400.0
 MAX_NAME_COUNT = 20_000
 
 IdempotencyKey = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,128}\Z")]
@@ -174,6 +176,19 @@ class VerifyRequest(ClusterChange, frozen=True, kw_only=True):
     skip: Annotated[
         bool, Meta(description="Ends the pending comparisons. The current change proceeds without any.")
     ] = False
+
+
+class ThrottleRequest(ClusterChange, frozen=True, kw_only=True):
+    """Supersedes the previous throttle. `reset` ends it."""
+
+    mode: Literal["rate", "suspended", "unpaced", "reset"]
+    rate: Annotated[
+        Annotated[int, Meta(ge=0, le=2**62)] | None,
+        Meta(description="Replaces `max_clone_rate` in the mode `rate`."),
+    ] = None
+    duration: Annotated[float | None, Meta(description="From 1 second to 7 days. The default is 1 hour.")] = (
+        None
+    )
 
 
 class SwitchoverRequest(ClusterChange, frozen=True, kw_only=True):

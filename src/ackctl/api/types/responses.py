@@ -33,6 +33,23 @@ class ErrorResponse(Struct, frozen=True):
     message: str
 
 
+class LimitStatus(Struct, frozen=True, kw_only=True):
+    kind: Annotated[str, Meta(description="`cap`, `disk`, `link`, `cpu`, `operator` or `suspension`.")]
+    value: Annotated[
+        float,
+        Meta(description="Idle cores for `cpu`, the device's rate for `disk`, and otherwise the job's rate."),
+    ]
+    host: Annotated[str, Meta(description="In a chain, it can be the donor's or another recipient's.")]
+    description: str
+
+
+class ThrottleStatus(Struct, frozen=True, kw_only=True):
+    mode: Literal["rate", "suspended", "unpaced"]
+    rate: int | None = None
+    expires_at: float
+    exemption: Annotated[str | None, Meta(description="Why the throttle currently slows nothing.")] = None
+
+
 class CloneStatus(Struct, frozen=True, kw_only=True):
     donor: Annotated[str | None, Meta(description="None while the clone is queued.")] = None
     chain: Annotated[
@@ -53,6 +70,7 @@ class CloneStatus(Struct, frozen=True, kw_only=True):
     link_rate: Annotated[float, Meta(description="Link bytes per second, which `rate_limit` bounds.")] = 0.0
     has_basis: Annotated[bool, Meta(description="Pages that the host already has are not sent.")] = False
     rate_limit: float = 0.0
+    limited_by: Annotated[LimitStatus | None, Meta(description="None if no limit is known.")] = None
     remaining_seconds: float | None = None
     stalled_seconds: Annotated[
         float | None, Meta(description="Set once the clone has copied nothing for 5 seconds.")
@@ -135,6 +153,9 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     data_size: int = 0
     disk: InstanceDiskStatus | None = None
     clone: CloneStatus | None = None
+    limited_by: Annotated[
+        LimitStatus | None, Meta(description="Of its first start, catch-up or comparison. See also `clone`.")
+    ] = None
     replacement_cause: str | None = None
     verified_at: Annotated[
         float | None, Meta(description="When a comparison last found all its rows equal. None if never.")
@@ -244,6 +265,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     verification_error: Annotated[
         str | None, Meta(description="Why no rows are compared until the next `verify` or promotion.")
     ] = None
+    throttle: ThrottleStatus | None = None
+    is_throttle_confirmed: Annotated[
+        bool, Meta(description="The agents have received `throttle`, or its end.")
+    ] = True
     instances: tuple[InstanceStatus, ...] = ()
     retained_copies: tuple[RetainedCopyStatus, ...] = ()
     orphans: Annotated[

@@ -36,6 +36,7 @@ from ackctl.api.types.requests import (
     Selection,
     SkipWaitRequest,
     SwitchoverRequest,
+    ThrottleRequest,
     UncordonRequest,
     VerifyRequest,
     WaitRequest,
@@ -75,6 +76,7 @@ APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts,
 RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
 VERIFY = Route("POST", "/v1/verify", VerifyRequest, ChangeResponse, "Compare the rows of the copies")
+THROTTLE = Route("POST", "/v1/throttle", ThrottleRequest, ChangeResponse, "Change the pacing of clones")
 SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
@@ -115,6 +117,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     RESIZE,
     REPLACE,
     VERIFY,
+    THROTTLE,
     SWITCHOVER,
     FAILOVER,
     HOLD,

@@ -1,6 +1,7 @@
 """Placement and clone admission over what all clusters share."""
 
 import bisect
+import itertools
 import math
 import zlib
 from collections import Counter
@@ -385,6 +386,22 @@ class FleetResources:
             return None
         return failed_at + self.limits.mass_failure_grace
 
+    def find_throttle_obstacle(self, record: ClusterRecord) -> str | None:
+        """A running clone holds budgets, the members' logs and the donor's redo archive."""
+        if not any(
+            item.clone_order or (item.has_data and not item.is_caught_up) for item in _list_replicas(record)
+        ):
+            return None
+        held_pools = set(map(get_pool, self.ledger.get_claims(record.name)))
+        for clone in itertools.takewhile(lambda clone: not clone.is_deferrable, self.queue):
+            if any(self._count_free(pool) <= 0 for pool in held_pools.intersection(clone.pools)):
+                return f"the writes of {clone.cluster} wait for a clone budget"
+        for instance in record.instances.values():
+            disk = self.space.disks.get(host := instance.placement.host)
+            if instance.has_data and not instance.is_removed and disk and disk.get_max_pressure():
+                return f"{host} is low on disk space"
+        return None
+
     def select_donors(
         self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
     ) -> list[InstanceRecord]:
@@ -438,6 +455,11 @@ class FleetResources:
         return counts
 
 
+def _list_replicas(record: ClusterRecord) -> list[InstanceRecord]:
+    primary = record.primary_instance
+    return [item for item in record.instances.values() if not (item is primary or item.is_removed)]
+
+
 def _can_clone(donor_version: str, recipient_version: str) -> bool:
     """MySQL clones only within one major and minor version. An empty version is unknown."""
     return (
@@ -459,6 +481,7 @@ class RecordingResources:
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
+        self.find_throttle_obstacle = resources.find_throttle_obstacle
         self.get_stop_duration = resources.get_stop_duration
         self.find_reuse_obstacle = resources.find_reuse_obstacle
         self._resources = resources

@@ -48,6 +48,10 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         lambda cluster: cluster.verified_at or 0,
     ),
     "verification_failed": ("1 if rows cannot be compared", lambda cluster: bool(cluster.verification_error)),
+    "throttle_expiry_timestamp_seconds": (
+        "When the operator's throttle ends",
+        lambda cluster: cluster.throttle.expires_at if cluster.throttle else None,
+    ),
     "declared_replicas": ("Replicas in the spec", lambda cluster: cluster.spec.replicas),
     "serving_replicas": (
         "Replicas that are caught up and accept readers",
@@ -73,7 +77,7 @@ _CLONE_GAUGES: dict[str, tuple[str, Callable[[api.CloneStatus], float]]] = {
     "copied_bytes": ("Bytes that the current attempt has copied", lambda clone: clone.copied_bytes),
     "size_bytes": ("Bytes that the clone has to copy", lambda clone: clone.total_bytes),
     "bytes_per_second": ("The measured rate", lambda clone: clone.rate),
-    "limit_bytes_per_second": ("The limit that the throttle has set", lambda clone: clone.rate_limit),
+    "limit_bytes_per_second": ("The limit that the pacing has set", lambda clone: clone.rate_limit),
     "attempt": ("The number of the current attempt, from 1", lambda clone: clone.attempt),
 }
 _COMPARISON_GAUGES = {
@@ -188,6 +192,22 @@ class SnapshotCollector(Collector):
                 ("cluster", "replica"),
                 ((labels, get_clone_value(clone)) for labels, clone in clones),
             )
+        yield _create_gauge(
+            "cluster_throttle",
+            "1 while the operator's throttle applies, and 0 while it is ignored",
+            ("cluster", "mode"),
+            (((c.name, c.throttle.mode), not c.throttle.exemption) for c in clusters if c.throttle),
+        )
+        yield _create_gauge(
+            "clone_limited_by",
+            "The measured value of what limits the clone: idle cores for cpu, and otherwise bytes per second",
+            ("cluster", "replica", "kind", "host"),
+            (
+                ((*labels, limit.kind, limit.host), limit.value)
+                for labels, clone in clones
+                if (limit := clone.limited_by)
+            ),
+        )
         for name, (description, field) in _COMPARISON_GAUGES.items():
             yield _create_gauge(
                 f"comparison_{name}",

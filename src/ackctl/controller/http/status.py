@@ -13,11 +13,13 @@ from ackctl.api.types import (
     ClusterStatus,
     InstanceDiskStatus,
     InstanceStatus,
+    LimitStatus,
     OrphanStatus,
 )
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
+from ackctl.controller.http.pacing_status import create_limit_status, create_throttle_status
 from ackctl.controller.http.verification_status import (
     create_comparison_status,
     create_verification_status,
@@ -32,7 +34,9 @@ from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.configuration import Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.pacing import LimitKind
 from ackctl.protocol.planner import Progress
+from ackctl.protocol.planner.throttle import is_throttle_confirmed
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.status import get_cluster_state, get_instance_state
@@ -108,6 +112,8 @@ def create_cluster_status(
         assessment = Assessment(state, "a switchover is in progress", SWITCHOVER_CODE)
     writes = get_write_state(view)
     statistics = primary.commit_statistics if primary and writes == "accepted" else None
+    if record.throttle and record.throttle.is_suspending(view.now):
+        stall_durations = {}
     is_progressing = not (stall_durations or is_held(cluster))
     is_rate_known = writes != "unknown" and not (
         view.primary and view.primary.configuration.lifecycle is Lifecycle.RELEASED
@@ -142,6 +148,8 @@ def create_cluster_status(
         verified_at=get_verification_time(record),
         verification=create_verification_status(record),
         verification_error=record.verification_error,
+        throttle=create_throttle_status(view),
+        is_throttle_confirmed=is_throttle_confirmed(view),
         retained_copies=create_retained_statuses(ClusterView(record, observations, time.time()), resources),
         orphans=tuple(OrphanStatus(orphan.instance, orphan.host) for orphan in record.orphans),
         instances=tuple(
@@ -180,6 +188,8 @@ def _create_instance_status(
     role = instance.configuration.role
     is_configured_incarnation = observation.incarnation == instance.configuration.incarnation
     is_receiving = is_configured_incarnation and observation.is_source_connected
+    limit = create_limit_status(record, instance, observation)
+    clone = _create_clone_status(instance, observation, queued_clone, stalled_seconds, limit)
     return InstanceStatus(
         name=instance.name,
         role="primary" if record.primary and record.primary.instance == instance.name else "replica",
@@ -203,7 +213,8 @@ def _create_instance_status(
         busy_with=observation.get_apply_detail(),
         apply_rate=observation.apply_rate,
         data_size=observation.data_size or (_estimate_data_size(disk) if disk and instance.has_data else 0),
-        clone=_create_clone_status(instance, observation, queued_clone, stalled_seconds),
+        clone=clone,
+        limited_by=None if clone else limit,
         disk=disk,
         replacement_cause=instance.replacement_cause,
         verified_at=instance.rows.verified_at,
@@ -225,6 +236,7 @@ def _create_clone_status(
     observation: Observation,
     queued_clone: CloneStatus | None,
     stalled_seconds: float | None,
+    limit: LimitStatus | None,
 ) -> CloneStatus | None:
     order, progress = instance.clone_order, observation.clone
     if observation.provisioning_phase is ProvisioningPhase.RECOVERING:
@@ -235,6 +247,7 @@ def _create_clone_status(
     if progress is None or progress.attempt != order.attempt:
         return CloneStatus(donor=order.donor.instance, chain=chain, attempt=order.attempt)
     rate = 0.0 if stalled_seconds else progress.rate
+    is_suspended = limit is not None and limit.kind == LimitKind.SUSPENSION
     remaining_bytes = max(0, progress.total_bytes - progress.copied_bytes)
     return CloneStatus(
         donor=order.donor.instance,
@@ -247,6 +260,9 @@ def _create_clone_status(
         link_rate=0.0 if stalled_seconds else progress.link_rate,
         has_basis=progress.has_basis,
         rate_limit=progress.rate_limit,
-        remaining_seconds=remaining_bytes / rate if rate and progress.total_bytes else None,
+        limited_by=limit,
+        remaining_seconds=remaining_bytes / rate
+        if rate and progress.total_bytes and not is_suspended
+        else None,
         stalled_seconds=stalled_seconds,
     )

@@ -64,7 +64,7 @@ def estimate_remaining_seconds(view: ClusterView, queued_names: Collection[str])
         if view.is_in_first_recovery(replica):
             return durations.restart_seconds + final_seconds
         progress = observation.clone if observation and replica.clone_order else None
-        return durations.estimate_clone(progress) + final_seconds
+        return durations.estimate_clone(progress, record.throttle or None, view.now) + final_seconds
 
     admitted = [replica for replica in replicas if replica.name not in queued_names]
     seconds = max(map(estimate_replica, admitted or replicas))

@@ -206,14 +206,16 @@ class ModeledAgents:
         order = instance.clone_order
         key = instance.name, order.attempt if order else 0
         if key not in self._completion_times:
-            completion_time = now + self._estimate_provisioning(record, instance.name, order)
+            completion_time = now + self._estimate_provisioning(record, instance.name, order, now)
             self._completion_times[key] = completion_time
             self._catch_up_times[instance.name] = (
                 completion_time + self._durations.catch_up_seconds + self._durations.warm_up_seconds
             )
         return now >= self._completion_times[key]
 
-    def _estimate_provisioning(self, record: ClusterRecord, name: str, order: CloneOrder | None) -> float:
+    def _estimate_provisioning(
+        self, record: ClusterRecord, name: str, order: CloneOrder | None, now: float
+    ) -> float:
         if order is None:
             return self._durations.setup_seconds
         observed = self._observed.get(name)
@@ -228,7 +230,8 @@ class ModeledAgents:
         if chain.chain_id not in self._chain_ids:
             self._chain_ids.add(chain.chain_id)
             self.link_size += durations.link_size
-        return durations.estimate_clone(progress if progress and progress.attempt == order.attempt else None)
+        progress = progress if progress and progress.attempt == order.attempt else None
+        return durations.estimate_clone(progress, record.throttle or None, now)
 
 
 def _copy_log(observed: Observation, modeled: Observation) -> Observation:

@@ -3,7 +3,7 @@
 import operator
 
 from ackctl.protocol.observation import POSITION_FIELDS, STATISTIC_FIELDS, Observation
-from ackctl.protocol.reasons import CloneQueued, Cloning, Converged, Reason
+from ackctl.protocol.reasons import CloneQueued, CloneSuspended, Cloning, Converged, Reason
 from ackctl.protocol.safety.invariant import Member
 from ackctl.protocol.verification_reasons import AwaitingVerification
 from ackctl.protocol.view import ClusterView
@@ -16,7 +16,7 @@ _get_significant_fields = operator.attrgetter(*set(Observation.__struct_fields__
 
 def is_steady(view: ClusterView, reason: Reason) -> bool:
     """Return whether no step waits for a position, as during a clone or a comparison of rows."""
-    if not isinstance(reason, AwaitingVerification | CloneQueued | Cloning):
+    if not isinstance(reason, AwaitingVerification | CloneQueued | CloneSuspended | Cloning):
         return isinstance(reason, Converged)
     barrier_set = view.primary_observation.barrier_set if view.primary_observation else None
     return barrier_set is not None and all(

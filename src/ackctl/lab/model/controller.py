@@ -86,6 +86,9 @@ class ModelResources:
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         return 0.0
 
+    def find_throttle_obstacle(self, record: ClusterRecord) -> None:
+        return None
+
     def select_donors(
         self, record: ClusterRecord, recipient: InstanceRecord, donors: list[InstanceRecord], is_urgent: bool
     ) -> list[InstanceRecord]:

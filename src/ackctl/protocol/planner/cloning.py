@@ -11,6 +11,7 @@ from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.donors import find_distrusted_names, get_requested_donor, list_donors
+from ackctl.protocol.planner.throttle import get_clone_cap
 from ackctl.protocol.reasons import (
     AwaitingConfirmation,
     Blocked,
@@ -18,6 +19,7 @@ from ackctl.protocol.reasons import (
     CloneImpossible,
     CloneQueued,
     CloneStalled,
+    CloneSuspended,
     Cloning,
     Recovering,
     RetryingClone,
@@ -93,9 +95,14 @@ def _build_order(
     if chain:
         current_members = set(map(_get_chain_member, view.instances))
         chain = CloneChain(chain.chain_id, tuple(item for item in chain.members if item in current_members))
-    return CloneOrder(
-        attempt, get_peer(donor), get_peer(primary), spec.max_clone_rate, spec.clone_stall_timeout, chain
-    )
+    max_rate = get_clone_cap(view.record, view.now)
+    return CloneOrder(attempt, get_peer(donor), get_peer(primary), max_rate, spec.clone_stall_timeout, chain)
+
+
+def _explain_suspension(view: ClusterView, recipient: InstanceRecord) -> Wait | None:
+    if (throttle := view.record.throttle) and throttle.is_suspending(view.now):
+        return Wait(CloneSuspended(view.record.name, recipient.name), throttle.expires_at)
+    return None
 
 
 def _is_idle(view: ClusterView, recipient: InstanceRecord) -> bool:
@@ -121,14 +128,16 @@ def _supervise_clone(
     if (desired_order := _build_order(view, primary, recipient, donor, order.chain)) != order:
         return UpdateClone(recipient.name, desired_order)
     activity = view.get_activity(recipient, ActivityKind.CLONE)
-    if progress and activity:
+    # At the minimal rate of a suspension, an idle stream shows no fault.
+    suspension = _explain_suspension(view, recipient)
+    if progress and activity and not suspension:
         if decision := _plan_donor_loss(view, recipient, order, activity, progress):
             return decision
         if activity.state is not ActivityState.PROGRESSING:
             return _plan_stall(view, recipient, order, activity, progress)
     if recipient.clone_stalled_since is not None:
         return UpdateCloneStall(recipient.name, is_stalled=False)
-    return Wait(Cloning(recipient.name, donor.name))
+    return suspension or Wait(Cloning(recipient.name, donor.name))
 
 
 def _fail_clone(
@@ -196,8 +205,8 @@ def _plan_clone_start(
 ) -> Decision:
     if error := find_clone_precondition_error(view):
         return Blocked(error)
-    if step := _plan_chain_entry(view):
-        return step
+    if decision := _plan_chain_entry(view) or _explain_suspension(view, recipient):
+        return decision
     if view.now < (retry_at := _get_retry_time(view, recipient)):
         return Wait(WaitingForDonor(recipient.name), retry_at)
     if _may_have_deposed_tail(view, recipient):

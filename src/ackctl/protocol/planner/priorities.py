@@ -27,6 +27,7 @@ from ackctl.protocol.planner import (
     settings,
     sizing,
     switchover,
+    throttle,
     tracking,
     unsynced,
     verification,
@@ -187,6 +188,11 @@ PRIORITIES = (
         is_pausable=True,
     ),
     Operation("a failure explains the waits below", lambda c: _explain_problems(c.view)),
+    Operation(
+        "a clone must start under the throttle, and one that writes wait for must not",
+        lambda c: throttle.plan_throttle(c.view, c.resources),
+        is_essential=True,
+    ),
     Operation(
         "a clone takes longest, and its donor must be chosen before it stops syncing",
         lambda c: cloning.plan_clones(c.view, c.primary, c.resources),

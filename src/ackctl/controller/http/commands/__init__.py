@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ackctl.api import types as api
-from ackctl.controller.http.commands import apply, clusters, hosts, lifecycle, recovery, rollouts
+from ackctl.controller.http.commands import apply, clusters, hosts, lifecycle, recovery, rollouts, throttle
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.idempotency import Edit
 
@@ -26,6 +26,7 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.RESIZE, clusters.handle_resize),
         _bind_handler(api.REPLACE, clusters.handle_replace),
         _bind_handler(api.VERIFY, clusters.handle_verify),
+        _bind_handler(api.THROTTLE, throttle.handle_throttle),
         _bind_handler(api.SWITCHOVER, clusters.handle_switchover),
         _bind_handler(api.FAILOVER, clusters.handle_failover),
         _bind_handler(api.HOLD, clusters.handle_hold),

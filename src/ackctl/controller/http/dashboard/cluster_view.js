@@ -7,6 +7,7 @@ import {
   createSection,
   createTable,
   formatCount,
+  formatDateTime,
   formatDuration,
   formatLabels,
   formatSize,
@@ -43,8 +44,18 @@ function createHeading(cluster, rollouts) {
     createElement("h2", {}, cluster.name, createBadge(cluster.state), createElement("small", { class: "muted" }, facts)),
     createElement("p", {}, cluster.reason),
     cluster.next_action && createElement("p", { class: "action" }, `Next action: ${cluster.next_action}`),
+    cluster.throttle && createThrottle(cluster.throttle),
     rollouts.toReversed().map(createMembership),
   );
+}
+
+function createThrottle({ mode, rate, expires_at: expiresAt, exemption }) {
+  const text = `Throttle: ${rate ? `${formatSize(rate)}/s` : mode} until ${formatDateTime(expiresAt)} UTC`;
+  return createElement("p", { class: "warning" }, exemption ? `${text}, but ignored while ${exemption}` : text);
+}
+
+function createLimit(limit) {
+  return limit && createElement("div", { class: "muted" }, `limited by ${limit.description}`);
 }
 
 function createFigures(cluster) {
@@ -132,6 +143,7 @@ function createInstanceCard(instance) {
     createElement("div", { class: "muted" }, `${instance.host} · zone ${instance.zone}`),
     instance.clone ? createCloneProgress(instance) : createElement("div", {}, facts.join(" · ")),
     instance.comparison && createComparisonProgress(instance.comparison),
+    createLimit(instance.clone?.limited_by ?? instance.limited_by),
     instance.difference && createElement("div", { class: "error" }, instance.difference),
     instance.disk && createDiskUsage(instance),
     notes.map((note) => createElement("div", { class: "warning" }, note)),

@@ -62,6 +62,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "switchover": STEP | COMMAND | REBUILD,  # Policy
         "holds": STEP | COMMAND | REBUILD,  # Policy
         "waits_skipped_at": COMMAND,
+        "throttle": STEP | COMMAND,  # Policy
         "restart": STEP | COMMAND | REBUILD,  # Policy
         "decommission": STEP | COMMAND | REBUILD,  # Rules 17 and 18
         "mode": COMMAND | SUSPENSION | REBUILD,
