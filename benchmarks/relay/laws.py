@@ -3,7 +3,7 @@
 import runpy
 import sys
 
-from ackctl.relay import link_control, sender, source
+from ackctl.relay import link_control, member, sender, source
 from ackctl.relay.rate_law import MAX_GROWTH, RateLaw
 from benchmarks.relay import tracing
 
@@ -38,7 +38,9 @@ def patch_agent(law: str) -> None:
 def patch_relay(law: str) -> None:
     link_control.RateLaw = AdditiveIncrease if law == "aimd" else RateLaw
     if law == "fixed":
-        source.PacedSender = lambda get_rate, stopwatch, _: sender.PacedSender(get_rate, stopwatch, None)
+        source.PacedSender = member.PacedSender = lambda get_rate, stopwatch, *_: sender.PacedSender(
+            get_rate, stopwatch, None
+        )
 
 
 if __name__ == "__main__":

@@ -101,6 +101,8 @@ def test_defaults_and_units_are_resolved(content):
         ("clusters.payments", "clusters.Payments", "name='Payments' is invalid"),
         ("hosts.db-01", 'hosts."a/b"', "host a/b: name='a/b' is invalid"),
         ("hosts.db-01", "hosts.db-01.example.com", "unknown key 'example'; a name with dots needs quotes"),
+        (':7400"', ':7400"\ndisk_iops = 0', "host db-01: disk_iops=0"),
+        (':7400"', ':7400"\nlink_bandwidth = "1kB/s"', "host db-01: link_bandwidth="),
         (":7400", "", "address='db-01.example.com' is invalid"),
         (":7400", ":74000", "address='db-01.example.com:74000' is invalid"),
         ('"gold"', '"a=b"', "label 'tier'='a=b' is invalid"),
@@ -117,6 +119,12 @@ def test_defaults_and_units_are_resolved(content):
 def test_mistake_gives_one_problem_that_names_it(old, new, expected):
     (problem,) = get_problems(TEXT.replace(old, new).encode())
     assert expected in problem
+
+
+def test_capacities_of_a_host_have_units():
+    keys = 'disk_bandwidth = "1000MB/s"\ndisk_iops = 16000\nlink_bandwidth = "1250MB/s"'
+    host = parse_fleet_file(TEXT.replace(':7400"', f':7400"\n{keys}').encode()).hosts["db-01"]
+    assert (host.disk_bandwidth, host.disk_iops, host.link_bandwidth) == (10**9, 16000, 1250 * 10**6)
 
 
 def test_problems_of_all_clusters_are_reported_together():

@@ -19,6 +19,7 @@ from ackctl.controller.reconcile.reconciler import Reconciler
 from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol.messages import PROTOCOL_VERSION, Report, Subscribe
 from ackctl.protocol.observation import InstanceState, Observation
+from ackctl.protocol.pacing import DeclaredCapacity
 from tests.support.controller_records import create_placed_record
 
 OBSERVATION = Observation(cluster="pay", instance="pay-1", state=InstanceState.RUNNING)
@@ -81,6 +82,14 @@ async def test_deleted_instance_is_dropped_once_the_record_has_dropped_it(agent)
     for recorded_names, expected_names in (({"pay-2"}, ["pay-1", "pay-2"]), (set(), ["pay-1"])):
         agent.stream.drop_deleted_instances("pay", recorded_names)
         assert list(agent.stream.get_observations("pay")) == expected_names
+
+
+async def test_declared_capacity_is_sent_at_each_change_and_after_a_restart(agent):
+    await agent.answer_subscription()
+    agent.stream.declare_capacity(capacity := DeclaredCapacity(disk_iops=3000))
+    assert (await asyncio.wait_for(agent.subscriptions.get(), 30)).capacity == capacity
+    await agent.socket.close()
+    assert (await asyncio.wait_for(agent.subscriptions.get(), 30)).capacity == capacity
 
 
 async def test_silent_host_loses_its_observations_until_it_reports_again(agent):

@@ -3,6 +3,8 @@
 Rates are bytes per second. Relays outlive their agent, so every field has a default.
 """
 
+import math
+
 from msgspec import Struct
 
 from ackctl.protocol.pacing import Limit
@@ -30,6 +32,9 @@ class Grant(Struct, frozen=True, kw_only=True):
         """The part of the time for which a process that has no rate may run."""
         return min(1.0, self.core_count)
 
+    def get_share(self, max_rate: float) -> float:
+        return min(1.0, self.rate / max_rate) if self.rate else 1.0
+
 
 class Usage(Struct, frozen=True, kw_only=True):
     """The sizes and seconds are totals since the start of the job."""
@@ -52,11 +57,12 @@ def expire_grant(grant: Grant) -> Grant:
 class GrantHolder:
     """The last grant of a process that can outlive its agent. `now` is a monotonic time."""
 
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, *, can_expire: bool = True) -> None:
+        self._lifetime = GRANT_LIFETIME if can_expire else math.inf
         self.renew_grant(Grant(), now)
 
     def renew_grant(self, grant: Grant, now: float) -> None:
-        self._grant, self._expired_grant, self._expires_at = grant, expire_grant(grant), now + GRANT_LIFETIME
+        self._grant, self._expired_grant, self._expires_at = grant, expire_grant(grant), now + self._lifetime
 
     def get_grant(self, now: float) -> Grant:
         return self._grant if now < self._expires_at else self._expired_grant

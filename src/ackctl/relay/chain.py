@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from ackctl.protocol.pacing import Limit, LimitKind
 from ackctl.relay.bottleneck import BottleneckMonitor, Interval, StreamLimits
 from ackctl.relay.messages import MemberReport
 
@@ -54,6 +55,13 @@ class Chain:
 
     def get_share(self, now: float) -> float:
         return min((self.members[name].report.share for name in self.get_order(now)), default=1.0)
+
+    def select_limit(self, source_limit: Limit | None, now: float) -> Limit | None:
+        """A stream that another resource holds back can also wait for a link, during its bursts."""
+        limits = filter(
+            None, [*(self.members[name].report.limit for name in self.get_order(now)), source_limit]
+        )
+        return min(limits, key=lambda limit: limit.kind == LimitKind.LINK, default=None)
 
     def merge_request(self, timeout: float, now: float) -> bytes | None:
         """Return the next request once every member has sent it, or has been removed after `timeout`."""

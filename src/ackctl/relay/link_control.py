@@ -1,4 +1,4 @@
-"""The link controller: it keeps the queue of the donor's link empty, from the clone's round trips. No I/O."""
+"""The link controller: it keeps the queue of a relay's link empty, from the clone's round trips. No I/O."""
 
 import math
 from collections import deque

@@ -32,8 +32,10 @@ from ackctl.relay.messages import (
     read_message,
     send_message,
 )
-from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, TokenBucket
+from ackctl.relay.network_path import NetworkPath
+from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, Stopwatch
 from ackctl.relay.recipient_writer import RecipientWriter
+from ackctl.relay.sender import PacedSender
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
 from ackctl.relay.tls_offload import TlsOffloader
@@ -51,9 +53,8 @@ MAX_RETAINED_SIZE = 160 * 1024**2
 RECONNECT_DELAY = 0.05
 FORWARDING_RATE_FACTOR = 1.25
 """A member that has fallen behind catches up at this multiple of the cap, for at most one buffer."""
-FORWARDING_BURST_DURATION = 0.05
 FORWARDING_SIZE = 64 * 1024
-"""Only the donor's link needs smaller chunks. Each would cost a wakeup on every later hop."""
+"""A member collects this much before it forwards, because each chunk costs a wakeup on every later hop."""
 
 BlockQueue = asyncio.Queue[tuple[int, Awaitable[Buffer]]]
 """Each block of the donor's stream, after the link offset at which its frame ends."""
@@ -87,8 +88,8 @@ class MemberRelay:
         self._has_new_route = asyncio.Event()
         self._requests: tuple[bytes, ...] = ()
         self._consumed_offset = self._reported_offset = self._data_offset = 0
-        self._share = 1.0
-        self._grants = GrantHolder(monotonic())
+        self._link_stopwatch = Stopwatch()
+        self._grants = GrantHolder(monotonic(), can_expire=settings.is_paced)
         self._is_leaving = False
         self._report_task = asyncio.create_task(self._report_until_removal())
 
@@ -100,6 +101,7 @@ class MemberRelay:
             data_size=self._data_offset,
             link_size=self._consumed_offset,
             cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
+            link_wait_seconds=self._link_stopwatch.get_seconds(),
             disk_wait_seconds=self._disk.wait_seconds,
         )
 
@@ -108,7 +110,6 @@ class MemberRelay:
             self._disk.socket_path = update.disk_socket
         if update.grant:
             self._grants.renew_grant(update.grant, monotonic())
-        self._share = update.share or self._share
         self._max_rate = update.limits.max_rate if update.limits else self._max_rate
         return RelayStatus(
             offset=self._data_offset,
@@ -118,6 +119,7 @@ class MemberRelay:
             error=self._route.end_cause if self._route.end_offset == 0 else None,
             is_source_silent=not self._is_leaving and monotonic() - self._routed_at > CONNECTION_TIMEOUT,
             usage=self._measure_usage(),
+            limit=self._route.limit,
         )
 
     async def run(self) -> None:
@@ -207,7 +209,9 @@ class MemberRelay:
             address=self._settings.peer_address,
             received_offset=self._buffer.end_offset,
             consumed_offset=self._consumed_offset,
-            share=self._share,
+            share=self.get_grant().get_share(self._max_rate),
+            limit=self.get_grant().limit,
+            reads_acknowledgements=True,
             requests=self._requests,
             is_leaving=self._is_leaving,
             max_stream_format=max(StreamFormat),
@@ -256,11 +260,19 @@ class MemberRelay:
             self._needs_report.set()
 
     async def _subscribe(self, address: str) -> None:
+        sends_acknowledgements = (
+            address == self._settings.source_address or self._route.upstream_reads_acknowledgements
+        )
         async with self._connect(address) as (reader, writer):
-            send_message(writer, Subscription(self._settings.chain_id, self._name, self._buffer.end_offset))
+            send_message(
+                writer,
+                Subscription(
+                    self._settings.chain_id, self._name, self._buffer.end_offset, sends_acknowledgements
+                ),
+            )
             while chunk := await reader.read(MAX_CHUNK_SIZE):
                 self._buffer.append_chunk(chunk)
-                if address == self._settings.source_address:
+                if sends_acknowledgements:
                     write_bytes(writer, self._buffer.end_offset.to_bytes(OFFSET_SIZE))
                 while self._buffer.end_offset - self._route.retained_offset > MAX_RETAINED_SIZE:
                     self._needs_report.set()
@@ -278,20 +290,28 @@ class MemberRelay:
         with contextlib.suppress(*CONNECTION_ERRORS):
             subscription = await read_message(reader, _SUBSCRIPTION_DECODER)
             if subscription.chain_id == self._settings.chain_id:
-                await run_until_first_exit(self._forward_stream(subscription.offset, writer), reader.read(1))
+                await self._forward_stream(subscription, reader, writer)
         writer.transport.abort()
 
-    async def _forward_stream(self, offset: int, writer: asyncio.StreamWriter) -> None:
-        send_bytes, bucket = self._settings.endpoint.create_network_sender(writer), TokenBucket()
-        while True:
-            chunk = await self._buffer.read_chunk(offset, MAX_CHUNK_SIZE)
-            await send_bytes(chunk)
-            offset += len(chunk)
-            # The source learns of a higher cap even while this member's agent is down.
-            rate = FORWARDING_RATE_FACTOR * max(self._max_rate, self._route.rate_limit)
-            bucket.refill_tokens(rate, rate * FORWARDING_BURST_DURATION, monotonic())
-            bucket.token_count -= len(chunk)
-            if bucket.token_count < 0:
-                await asyncio.sleep(max(TIMER_RESOLUTION, -bucket.token_count / rate))
-            elif offset == self._buffer.end_offset:
-                await asyncio.sleep(max(TIMER_RESOLUTION, min(FORWARDING_SIZE / rate, MAX_REPORT_INTERVAL)))
+    async def _forward_stream(
+        self, subscription: Subscription, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        endpoint, is_paced = self._settings.endpoint, self._settings.is_paced
+        path = NetworkPath(writer, endpoint) if is_paced and subscription.sends_acknowledgements else None
+        sender = PacedSender(self._get_forwarding_rate, self._link_stopwatch, path, self.get_grant)
+        await run_until_first_exit(
+            sender.send_stream(
+                subscription.offset, self._collect_chunk, endpoint.create_network_sender(writer)
+            ),
+            sender.read_acknowledgements(reader),
+        )
+
+    def _get_forwarding_rate(self) -> float:
+        """The source learns of a higher cap even while this member's agent is down."""
+        return FORWARDING_RATE_FACTOR * max(self._max_rate, self._route.rate_limit)
+
+    async def _collect_chunk(self, offset: int, max_size: int) -> bytes:
+        if offset == self._buffer.end_offset:
+            duration = min(FORWARDING_SIZE / self._get_forwarding_rate(), MAX_REPORT_INTERVAL)
+            await asyncio.sleep(max(TIMER_RESOLUTION, duration))
+        return await self._buffer.read_chunk(offset, max_size)

@@ -12,6 +12,7 @@ from ackctl.engines.clone_stream import write_bytes
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.protocol.grant import Grant, Usage
+from ackctl.protocol.pacing import Limit
 
 SETTINGS_FILE = "relay.json"
 CREDENTIALS_FILE = "relay.pem"
@@ -72,7 +73,7 @@ class RelayUpdate(Struct, frozen=True):
 
     limits: RelayLimits | None = None
     share: float | None = None
-    """The part of `max_rate` that commit latency permits on this host."""
+    """The grant's rate as a part of `max_rate`, for a relay that an agent of 0.5.0 has started."""
     grant: Grant | None = None
     disk_socket: str | None = None
     """The path of the limiter that admits the job's disk transfers, or "" for none."""
@@ -91,14 +92,17 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     is_source_silent: bool = False
     """The source has answered no report of this member for `CONNECTION_TIMEOUT`."""
     usage: Usage = Usage()
+    limit: Limit | None = None
+    """What holds the chain back, on any of its hosts."""
 
 
 class Subscription(Struct, frozen=True, tag=True):
-    """Starts a data connection. The stream follows, and the source's subscriber acknowledges offsets."""
+    """Starts a data connection. The stream follows. The source's subscriber always acknowledges offsets."""
 
     chain_id: str
     member: str
     offset: int
+    sends_acknowledgements: bool = False
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
@@ -110,6 +114,10 @@ class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
     received_offset: int = 0
     consumed_offset: int = 0
     share: float = 1.0
+    """The part of `max_rate` that the member's grant permits."""
+    limit: Limit | None = None
+    reads_acknowledgements: bool = False
+    """A member of 0.5.0 closes the connection of a subscriber that sends any."""
     requests: tuple[bytes, ...] = ()
     """All that the recipient has sent."""
     is_leaving: bool = False
@@ -122,6 +130,8 @@ class MemberReport(Struct, frozen=True, kw_only=True, tag=True):
 class Route(Struct, frozen=True, kw_only=True):
     upstream_address: str = ""
     upstream_offset: int = 0
+    upstream_reads_acknowledgements: bool = False
+    limit: Limit | None = None
     retained_offset: int = 0
     """Some member may need the stream from here on."""
     end_offset: int | None = None

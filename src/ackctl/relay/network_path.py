@@ -1,4 +1,4 @@
-"""How much of the source's data is still in the network. Data that waits for a relay's CPU is not."""
+"""How much of a relay's data is still in the network. Data that waits for a relay's CPU is not."""
 
 import asyncio
 import fcntl

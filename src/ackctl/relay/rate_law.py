@@ -1,4 +1,4 @@
-"""The control law of both pacing controllers. No I/O.
+"""The control law of the link controller. No I/O.
 
 journal/decisions/clone-throttle.md has what each rule gains.
 A resource delays nothing below its capacity. The law probes upward until it sees congestion, backs off, and
@@ -23,11 +23,6 @@ CRUISE_STEP_COUNTS = (0, 0, 10, 40, 160, 640)
 
 
 class RateLaw:
-    back_off_factor = BACK_OFF_FACTOR
-    cruise_factor = CRUISE_FACTOR
-    confirmation_tolerance = CONFIRMATION_TOLERANCE
-    cruise_step_counts = CRUISE_STEP_COUNTS
-
     def __init__(self, rate: float, min_rate: float, retry_step_count: int) -> None:
         """Congestion is noise if the same rate has just been harmless for `retry_step_count` steps."""
         self._retry_step_count = retry_step_count
@@ -41,37 +36,31 @@ class RateLaw:
         return max(self._congested_rates, default=math.inf)
 
     def _get_probe_step_count(self) -> int:
-        return self._step_count - self.cruise_step_counts[self._confirmation_count]
-
-    def expects_congestion(self) -> bool:
-        """Return whether the rate is rising toward an unknown capacity, or past a confirmed one."""
-        return not self._congested_rates or (
-            self._confirmation_count > 0 and self._get_probe_step_count() > 0
-        )
+        return self._step_count - CRUISE_STEP_COUNTS[self._confirmation_count]
 
     def lower_rate(self, rate: float) -> None:
         """Take a step with congestion, which began at `rate`."""
         if not self._is_congested:
             self._update_capacity(rate)
         self._is_congested = True
-        self.rate = max(self._min_rate, self.back_off_factor * rate)
+        self.rate = max(self._min_rate, BACK_OFF_FACTOR * rate)
 
     def _update_capacity(self, rate: float) -> None:
-        is_near_capacity = math.isclose(rate, self._get_capacity(), rel_tol=self.confirmation_tolerance)
+        is_near_capacity = math.isclose(rate, self._get_capacity(), rel_tol=CONFIRMATION_TOLERANCE)
         if self._confirmation_count and self._get_probe_step_count() > 0 and is_near_capacity:
-            self._confirmation_count = min(self._confirmation_count + 1, len(self.cruise_step_counts) - 1)
+            self._confirmation_count = min(self._confirmation_count + 1, len(CRUISE_STEP_COUNTS) - 1)
         elif self._step_count <= self._retry_step_count:
             self._confirmation_count = 1
         else:
             # This may be noise, so the law returns to the same rate.
-            self._confirmation_count, rate = 0, rate / self.cruise_factor
+            self._confirmation_count, rate = 0, rate / CRUISE_FACTOR
         self._congested_rates.append(rate)
         self._step_count = 0
 
     def raise_rate(self, max_rate: float) -> None:
         """Take a step without congestion."""
         self._is_congested = False
-        if self.rate < (cruise_rate := min(self.cruise_factor * self._get_capacity(), max_rate)):
+        if self.rate < (cruise_rate := min(CRUISE_FACTOR * self._get_capacity(), max_rate)):
             self.rate = min(cruise_rate, self.rate * (1 + MAX_GROWTH))
             return
         self._step_count += 1

@@ -1,4 +1,4 @@
-"""The source's paced connection to the first member."""
+"""A relay's paced connection to the next member."""
 
 import asyncio
 import math
@@ -9,6 +9,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from ackctl.engines.clone_stream import SendBytes
+from ackctl.protocol.grant import Grant
 from ackctl.relay.link_control import QUEUE_MARGIN, WINDOW_DURATION, Delivery, LinkController
 from ackctl.relay.messages import OFFSET_SIZE
 from ackctl.relay.network_path import NetworkPath
@@ -34,12 +35,17 @@ class Backlog(NamedTuple):
 
 class PacedSender:
     def __init__(
-        self, get_max_rate: Callable[[], float], link_stopwatch: Stopwatch, path: NetworkPath | None
+        self,
+        get_max_rate: Callable[[], float],
+        link_stopwatch: Stopwatch,
+        path: NetworkPath | None,
+        get_grant: Callable[[], Grant] = Grant,
     ) -> None:
         """Without `path`, only the cap limits the rate."""
         self._get_max_rate = get_max_rate
         self._link_stopwatch = link_stopwatch
-        self._controller = LinkController() if path else None
+        self._link_controller = LinkController() if path else None
+        self._get_grant = get_grant
         self._path = path
         self._cap_bucket, self._link_bucket = TokenBucket(), TokenBucket()
         self._unacknowledged: deque[tuple[int, float]] = deque()
@@ -47,6 +53,10 @@ class PacedSender:
         self._sent_offset = 0
         self._waited_at = -math.inf
         """When the link's rate or window, and not the cap, last held data back."""
+
+    @property
+    def _controller(self) -> LinkController | None:
+        return None if self._get_grant().ignores_link_queue else self._link_controller
 
     def get_rate_limit(self) -> float:
         return min(self._get_max_rate(), self._controller.law.rate if self._controller else math.inf)
@@ -58,7 +68,8 @@ class PacedSender:
             chunk = await read_chunk(offset, await self._acquire_tokens())
             self._cap_bucket.token_count -= len(chunk)
             self._link_bucket.token_count -= len(chunk)
-            self._unacknowledged.append((offset, monotonic()))
+            if self._path:
+                self._unacknowledged.append((offset, monotonic()))
             self._sent_offset = offset = offset + len(chunk)
             with self._link_stopwatch:
                 await send_bytes(chunk)

@@ -69,8 +69,8 @@ class SourceRelay:
         self._chain = Chain(settings.limits.members)
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
-        self._share = self._member_share = 1.0
-        self._grants = GrantHolder(monotonic())
+        self._member_share = 1.0
+        self._grants = GrantHolder(monotonic(), can_expire=settings.is_paced)
         self._offers = OfferTracker(settings.answer_timeout)
         self._disk = DiskClient(Direction.READ, DONOR_READ_SIZE)
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
@@ -107,7 +107,6 @@ class SourceRelay:
             self._disk.socket_path = update.disk_socket
         if update.grant:
             self._grants.renew_grant(update.grant, monotonic())
-        self._share = update.share or self._share
         if update.limits and update.limits.version > self._limits.version:
             self._limits = update.limits
             for name in self._chain.members.keys() - self._limits.members:
@@ -120,6 +119,7 @@ class SourceRelay:
             max_rate=self._limits.max_rate,
             rate_limit=self._get_rate_limit(),
             usage=self._measure_usage(),
+            limit=self._chain.select_limit(self.get_grant().limit, monotonic()),
         )
 
     async def run(self) -> None:
@@ -141,7 +141,7 @@ class SourceRelay:
     def get_max_rate(self) -> float:
         max_rate = self._limits.max_rate
         min_rate = min(MIN_PACED_RATE, max_rate * MIN_LOW_CAP_SHARE)
-        return max(min_rate, max_rate * min(self._share, self._member_share))
+        return max(min_rate, max_rate * min(self.get_grant().get_share(max_rate), self._member_share))
 
     def append_frame(self, frame: bytes) -> None:
         if not self._end_cause:
@@ -276,6 +276,8 @@ class SourceRelay:
         return Route(
             upstream_address=upstream.address if upstream else self._settings.peer_address,
             upstream_offset=upstream.received_offset if upstream else self._buffer.end_offset,
+            upstream_reads_acknowledgements=upstream is None or upstream.reads_acknowledgements,
+            limit=chain.select_limit(self.get_grant().limit, now),
             retained_offset=retained_offset,
             end_offset=self._buffer.end_offset if self._end_cause else None,
             end_cause=self._end_cause or "",
@@ -292,7 +294,7 @@ class SourceRelay:
         self._is_superseded = is_superseded = asyncio.Event()
         async with self._sender_lock:
             path = NetworkPath(writer, self._settings.endpoint) if self._settings.is_paced else None
-            self._sender = PacedSender(self.get_max_rate, self._link_stopwatch, path)
+            self._sender = PacedSender(self.get_max_rate, self._link_stopwatch, path, self.get_grant)
             send_bytes = self._settings.endpoint.create_network_sender(writer)
             await run_until_first_exit(
                 self._sender.send_stream(subscription.offset, self._read_chunk, send_bytes),

@@ -4,7 +4,10 @@ from msgspec.structs import replace
 
 from ackctl.agent.jobs.scheduler import Job
 from ackctl.agent.resources.relay_process import RelayProcess
+from ackctl.protocol.pacing import Limit, LimitKind
 from ackctl.relay.messages import RelayLimits, RelayStatus, RelayUpdate
+
+MIN_CAP_SHARE = 0.9
 
 
 class RelayJob:
@@ -18,8 +21,8 @@ class RelayJob:
     ) -> RelayStatus | None:
         """`engine_cpu_seconds` is the total of a process that only serves the relay."""
         grant = self._job.grant
-        share = min(1.0, grant.rate / self._max_rate) if grant.rate else 1.0
-        if status := await self._relay.exchange_update(RelayUpdate(limits, share, grant, disk_socket)):
+        update = RelayUpdate(limits, grant.get_share(self._max_rate), grant, disk_socket)
+        if status := await self._relay.exchange_update(update):
             self._max_rate = status.max_rate
             self._job.report_usage(
                 replace(
@@ -29,4 +32,7 @@ class RelayJob:
                     cpu_seconds=status.usage.cpu_seconds + engine_cpu_seconds,
                 )
             )
+            self._job.chain_limit = status.limit
+            if self._job.get_load().rate >= MIN_CAP_SHARE * status.max_rate:
+                self._job.chain_limit = Limit(LimitKind.CAP, status.max_rate)
         return status

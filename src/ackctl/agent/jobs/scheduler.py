@@ -11,7 +11,7 @@ from typing import Any
 import structlog
 
 from ackctl.agent.jobs.workers import WorkerPool
-from ackctl.agent.resources.allocator import Demand, Direction, Priority, allocate_resources
+from ackctl.agent.resources.allocator import Demand, Direction, JobLoad, Priority, allocate_resources
 from ackctl.agent.resources.meters import HostMeter, JobMeter
 from ackctl.agent.timing import align_poll_interval
 from ackctl.engines.disk.messages import DiskCapacity
@@ -89,8 +89,11 @@ class Job:
         """Call about twice a second."""
         self._meter.add_usage(usage, time.monotonic())
 
+    def get_load(self) -> JobLoad:
+        return self._meter.get_load(time.monotonic())
+
     def measure_demand(self) -> Demand:
-        demand, load = self._create_demand(), self._meter.get_load(time.monotonic())
+        demand, load = self._create_demand(), self.get_load()
         return demand._replace(
             priority=min(demand.priority, self.priority),
             direction=_DIRECTIONS.get(self.kind),
