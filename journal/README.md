@@ -91,6 +91,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Comparing rows at one position, without a lock on the primary](decisions/row-verification.md)
 - [When rows are verified, and what a difference causes](decisions/row-verification-planning.md)
 - [A page check that admits no damaged clone](decisions/complete-page-check.md)
+- [Encrypted pages travel in the clear, by byte position](decisions/page-codec.md)
 - [Ackers that are lost without an RST](decisions/silent-ackers.md)
 - [The simulator's commit path](decisions/simulator-commit-path.md)
 - [Simulator processes and evidence](decisions/simulator-processes.md)

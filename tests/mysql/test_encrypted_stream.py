@@ -1,11 +1,21 @@
 """Encrypted clones through relays that decrypt, transform and check their pages."""
 
+import base64
+import binascii
+from pathlib import Path
+from unittest import mock
+
 import pytest
 
+from ackctl.agent.instance.compression_sampler import MIN_SHARE, CompressionSampler
 from ackctl.engines.mysql.cloning import page_files
 from ackctl.engines.mysql.cloning.page_check import find_clone_damage
 from ackctl.engines.mysql.cloning.page_files import CloneLayout
+from ackctl.engines.mysql.cloning.tablespace_keys import fetch_stream_keys
+from ackctl.engines.mysql.formats.redo_blocks import REDO_SPACE_ID
 from ackctl.lab.tools import install_package
+from ackctl.protocol.configuration import Bootstrap
+from ackctl.protocol.observation import InstanceState
 from ackctl.relay.messages import RelayUpdate
 from benchmarks.mysql_data import BATCH_SIZE, NUMBERS_TABLE, SCHEMAS
 from benchmarks.relay.relay_chain import clone_through_chain
@@ -17,8 +27,11 @@ from tests.mysql.test_deferred_pages import (
     run_workloads,
     start_pair,
 )
+from tests.support.agent_harness import PRIMARY, REPLICA
 from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, EngineCluster, get_result, wait_until
+from tests.support.mysql_agent import run_mysql_agent
 from tests.support.pages import overwrite_bytes
+from tests.support.relay_programs import replace_relay_program
 
 pytestmark = pytest.mark.mysql
 
@@ -115,3 +128,70 @@ async def test_clone_under_writes_key_rotations_and_new_tables_is_accepted(clust
     await recipient.start_process()
     assert await recipient.engine.find_clone_defect() is None
     assert await recipient.execute_as_root("SELECT COUNT(DISTINCT name) FROM app.large") == 2**13
+
+
+async def test_redo_shrinks_and_no_file_of_a_relay_has_a_key_or_a_row(cluster):
+    donor, recipient = await start_pair(cluster)
+    await donor.execute_as_root(
+        "CREATE TABLE app.notes (id SERIAL, body LONGTEXT); "
+        "SET GLOBAL innodb_redo_log_capacity = 1 << 30, innodb_idle_flush_pct = 0, innodb_io_capacity = 100"
+    )
+    keys = await fetch_stream_keys(donor.engine.get_clone_endpoint(), donor.address)
+    assert REDO_SPACE_ID in keys
+    async with clone_through_chain(donor.engine, {recipient.engine: ()}, MIB) as chain:
+        await recipient.wait_for_clone(lambda status: status.copied_bytes)
+        for relay in (chain.source, *chain.members):
+            assert int(Path(f"/proc/{relay.find_process().pid}/coredump_filter").read_text(), 16) == 0
+        await donor.execute_as_root("INSERT INTO app.notes (body) VALUES (REPEAT('secret row', 2000000))")
+        await get_result(recipient.engine.wait_for_exit())
+        status = await wait_until(lambda: chain.source.exchange_update(RelayUpdate()))
+    assert status.link_bytes < 6 * MIB
+    directories = (item.context.runtime_directory for item in (donor, recipient))
+    paths = [path for directory in directories for path in directory.glob("relays/*/*") if path.is_file()]
+    content = b"".join(
+        path.read_bytes() for path in [*paths, Path(recipient.engine.get_clone_endpoint().check_result_path)]
+    )
+    secrets = [key.secret for key in keys.values()]
+    for secret in (b"secret row", *secrets, *map(base64.b64encode, secrets), *map(binascii.hexlify, secrets)):
+        assert secret not in content
+    await recipient.start_process()
+    query = "SELECT COALESCE(SUM(body != REPEAT('secret row', 2000000)), 0) FROM app.notes"
+    assert await recipient.execute_as_root(query) == 0
+
+
+async def test_clone_continues_raw_with_an_event_if_the_donor_refuses_the_key_fetch(
+    tmp_path, mysqld_path, monkeypatch
+):
+    script = (
+        "import runpy; from ackctl.engines.mysql.cloning import tablespace_keys; "
+        "tablespace_keys.START_TIMEOUT, tablespace_keys._REINIT = 0, 77; "
+        "runpy.run_module('ackctl.relay', run_name='__main__')"
+    )
+    replace_relay_program(monkeypatch, ("-c", script), lambda settings: settings.member is None)
+    monkeypatch.setattr("tests.support.agent_harness.WAIT_TIMEOUT", 240.0)
+    async with run_mysql_agent(tmp_path, mysqld_path) as agent:
+        agent.engine_settings = SETTINGS
+        await agent.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        agent.host.instances[PRIMARY].log = log = mock.Mock()
+        await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order())
+        observation = await agent.wait_until(
+            REPLICA, lambda seen: seen.incarnation or (seen.clone and seen.clone.error)
+        )
+        assert observation.state is InstanceState.RUNNING, observation.error
+        event = mock.call("clone_keys_unavailable", error=mock.ANY)
+        await wait_until(mock.AsyncMock(side_effect=lambda: event in log.warning.call_args_list))
+    assert log.warning.call_args_list.count(event) == 1
+
+
+async def test_sample_for_the_estimates_is_decrypted(tmp_path, mysqld_path):
+    async with EngineCluster(tmp_path, mysqld_path, tmp_path / "template") as cluster:
+        (donor,) = await cluster.start_copies(1, settings=SETTINGS)
+        await donor.promote(ack_count=None)
+        await donor.execute_as_root(
+            "CREATE TABLE app.notes (id SERIAL, body LONGTEXT); "
+            f"INSERT INTO app.notes (body) VALUES {','.join(['(REPEAT(UUID(), 100000))'] * 20)}; "
+            "FLUSH TABLES app.notes FOR EXPORT"
+        )
+        sampler = CompressionSampler()
+        read_share = mock.AsyncMock(side_effect=lambda: sampler.get_share(donor.engine, 200 * MIB))
+        assert await wait_until(read_share, lambda share: share < 1) == MIN_SHARE

@@ -101,9 +101,15 @@ class CloneSources:
 
     async def _renew_grant(self, relay: RelayProcess) -> None:
         with self._instance.pacing.open_job(JobKind.SOURCE) as job:
-            relay_job = RelayJob(job, relay)
-            while relay.is_running():
-                await relay_job.exchange_update(ensure_disk_limiter(self._instance))
+            relay_job, key_error = RelayJob(job, relay), None
+            while True:
+                # A relay that has exited still has a last status.
+                is_running = relay.is_running()
+                status = await relay_job.exchange_update(ensure_disk_limiter(self._instance))
+                if not key_error and (key_error := status.key_error if status else None):
+                    self._instance.log.warning("clone_keys_unavailable", error=key_error)
+                if not is_running:
+                    return
                 await asyncio.sleep(align_poll_interval(RELAY_POLL_INTERVAL))
 
     def _list_running_relays(self) -> list[RelayProcess]:

@@ -6,6 +6,7 @@ that reconnects and reports its file stage as received gets there at once. This 
 
 import asyncio
 import contextlib
+import random
 import resource
 import struct
 from pathlib import Path
@@ -19,7 +20,10 @@ from ackctl.engines.mysql.formats.redo_blocks import KEY_RECORD, REDO_SPACE_ID
 
 FETCH_TIMEOUT = 120.0
 START_TIMEOUT = 10.0
-"""A server donates one clone at a time, and the recipients of a chain all fetch their keys at once."""
+"""A server donates one clone at a time, and the recipients of a chain can all fetch their keys at once.
+
+A new clone also evicts one that is reconnecting.
+"""
 START_INTERVAL = 0.1
 
 _INIT, _REINIT, _EXECUTE, _ACK = 1, 3, 4, 5
@@ -89,23 +93,30 @@ def _create_resume_locator(locator: bytes, chunk_count: int) -> bytes:
     return struct.pack(">II", _DESCRIPTOR_VERSION, 32 + len(progress)) + locator[8:32] + progress
 
 
-async def _open_session(
-    endpoint: CloneEndpoint, address: str, command: int, locator: bytes, cleanup: contextlib.AsyncExitStack
-) -> _CloneSession:
-    deadline = asyncio.get_running_loop().time() + START_TIMEOUT
-    while True:
-        async with contextlib.AsyncExitStack() as attempt:
-            session = _CloneSession(await endpoint.connect_to_donor(address))
-            attempt.push_async_callback(session.connection.close)
-            try:
-                await session.start_clone(command, locator)
-            except CloneStreamError:
-                if asyncio.get_running_loop().time() >= deadline:
-                    raise
-            else:
-                cleanup.push_async_exit(attempt.pop_all())
-                return session
-        await asyncio.sleep(START_INTERVAL)
+async def _attempt_fetch(endpoint: CloneEndpoint, address: str) -> dict[int, TablespaceKey]:
+    keys = {}
+    async with contextlib.AsyncExitStack() as cleanup:
+
+        async def open_session() -> _CloneSession:
+            cleanup.push_async_callback((connection := await endpoint.connect_to_donor(address)).close)
+            # The donor could be in the middle of a stage, and would not answer a request to exit.
+            cleanup.callback(connection.socket.close)
+            return _CloneSession(connection)
+
+        await (first := await open_session()).start_clone(_INIT, _EMPTY_LOCATOR)
+        second = await open_session()
+        while not (state := _parse_state(packet := await first.read_packet())) or state[0] != FILE_STAGE:
+            if packet == _COMPLETE:
+                raise CloneStreamError(f"the clone from {address} has no file stage")
+        first.connection.socket.close()
+        await second.start_clone(_REINIT, _create_resume_locator(first.locator, state[1]))
+        # The redo stage would block XA until the server has copied all redo since its checkpoint.
+        while _parse_ended_stage(packet := await second.read_packet()) != PAGE_STAGE:
+            if packet.startswith(_DATA) and not any(packet[5:9]):
+                tablespace = Tablespace.from_first_page(page := packet[1:])
+                if key := parse_clear_key_record(tablespace.get_key_record(page)):
+                    keys[tablespace.space_id] = key
+    return keys
 
 
 async def fetch_tablespace_keys(endpoint: CloneEndpoint, address: str) -> dict[int, TablespaceKey]:
@@ -114,23 +125,15 @@ async def fetch_tablespace_keys(endpoint: CloneEndpoint, address: str) -> dict[i
     The server must not be donating. A rotation of the master key changes none of these keys, but a tablespace
     can get a new one: compare each with `TablespaceKey.matches_record`. Call `disable_core_dumps` first.
     """
-    keys = {}
-    async with contextlib.AsyncExitStack() as cleanup, asyncio.timeout(FETCH_TIMEOUT):
-        session = await _open_session(endpoint, address, _INIT, _EMPTY_LOCATOR, cleanup)
-        while not (state := _parse_state(packet := await session.read_packet())) or state[0] != FILE_STAGE:
-            if packet == _COMPLETE:
-                raise CloneStreamError(f"the clone from {address} has no file stage")
-        session.connection.socket.close()
-        locator = _create_resume_locator(session.locator, state[1])
-        session = await _open_session(endpoint, address, _REINIT, locator, cleanup)
-        while _parse_ended_stage(packet := await session.read_packet()) != PAGE_STAGE:
-            if packet.startswith(_DATA) and not any(packet[5:9]):
-                tablespace = Tablespace.from_first_page(page := packet[1:])
-                if key := parse_clear_key_record(tablespace.get_key_record(page)):
-                    keys[tablespace.space_id] = key
-        # The redo stage would block XA until the server has copied all redo since its checkpoint.
-        session.connection.socket.close()
-    return keys
+    deadline = asyncio.get_running_loop().time() + START_TIMEOUT
+    async with asyncio.timeout(FETCH_TIMEOUT):
+        while True:
+            try:
+                return await _attempt_fetch(endpoint, address)
+            except CloneStreamError:
+                if asyncio.get_running_loop().time() >= deadline:
+                    raise
+            await asyncio.sleep(START_INTERVAL * random.uniform(1, 2))
 
 
 def _read_redo_key(endpoint: MysqlCloneEndpoint) -> dict[int, TablespaceKey]:
