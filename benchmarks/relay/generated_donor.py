@@ -37,6 +37,9 @@ _DESCRIPTOR, _DATA, _COMPLETE, _COM_CLONE, _KILL = b"\2", b"\3", b"\x63", b"\x20
 _TYPE_AND_STAGE = struct.Struct(">11xII")
 _STATE, _FILE, _FILE_DATA = (3, 2), (4, 2), (5, 2)
 """The descriptors of the file stage."""
+_PAGE_STATE = (3, 3)
+_ACK_HEADER = struct.pack("<BIB", 5, 0, 12)
+"""The command, no error, and InnoDB's type."""
 _INDEX_FIELDS = {_FILE: slice(49, 53), _FILE_DATA: slice(31, 35)}
 _NAME_OFFSET = 65
 
@@ -182,6 +185,13 @@ def receive_stream(endpoint: MysqlCloneEndpoint, address: str) -> StreamSummary:
         while payload != _COMPLETE:
             hasher.update(blake3(payload := await session.read_packet()).digest())
             size += HEADER_SIZE + len(payload)
+            # The session is made for a key fetch, which acknowledges every stage but this one.
+            if _parse_kind(payload) == _PAGE_STATE and payload[-1] == 0:
+                fields = (
+                    len(field).to_bytes(4, "little") + field
+                    for field in (session.locator, payload[3:-1] + b"\2")
+                )
+                await session.connection.send_request(_ACK_HEADER + b"".join(fields))
         return StreamSummary(size, hasher.digest())
 
     return uvloop.run(read_packets())

@@ -29,6 +29,7 @@ from benchmarks.relay.relay_chain import CORE_COUNT, ChainMember, RelayChain, Us
 FILE_SIZE_PER_PAYMENT = 300
 """The mean of the templates."""
 SAMPLE_INTERVAL = 0.5
+STALL_TIMEOUT = 120.0
 PART_COUNT = 10
 MIN_RATE_RATIO = 0.9
 MAX_MEMORY_RATIO = 1.1
@@ -49,7 +50,7 @@ async def sample_chain(chain: RelayChain, meters: list[UsageMeter], samples: lis
         sampled_at = time.monotonic()
         for meter in meters:
             meter.sample_usage()
-        if status and status.offset:
+        if status and status.offset > (samples[-1].offset if samples else 0):
             sizes = meters[0].size, max(meter.size for meter in meters[1:])
             samples.append(Sample(sampled_at, status.offset, status.link_bytes, *sizes))
         await asyncio.sleep(SAMPLE_INTERVAL)
@@ -102,7 +103,10 @@ async def measure_stream(
                 )
             meters = [UsageMeter(relay) for relay in (chain.source, *chain.members)]
             sampling = loop.create_task(sample_chain(chain, meters, samples))
+            started_at = time.monotonic()
             while not all(result.ready() for result in results[1:]):
+                if time.monotonic() - (samples[-1].time if samples else started_at) > STALL_TIMEOUT:
+                    raise TimeoutError(f"the stream has stalled after {samples[-1:]}")
                 await asyncio.sleep(SAMPLE_INTERVAL / 10)
             sampling.cancel()
             *received, sent = [result.get() for result in reversed(results)]
