@@ -51,6 +51,9 @@ class Resources(Protocol):
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         """Return the time before which `host` may be part of a mass failure, which causes no rebuild."""
 
+    def count_commit_neighbors(self, record: ClusterRecord, host: str) -> int:
+        """Count the other clusters that have their primary on `host`, or an acker and no spare one."""
+
     def find_throttle_obstacle(self, record: ClusterRecord) -> str | None:
         """Return why other clusters or a disk need the clones of `record` to finish, as a clause."""
 

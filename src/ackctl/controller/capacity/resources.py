@@ -22,6 +22,7 @@ from ackctl.controller.capacity.claims import (
     get_clone_pools,
     get_pool,
 )
+from ackctl.controller.capacity.commit_paths import CommitPathLedger
 from ackctl.controller.capacity.cpu import CpuLedger
 from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
 from ackctl.controller.capacity.space import SpaceLedger
@@ -57,6 +58,7 @@ class FleetResources:
         self.cpu = CpuLedger()
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
+        self._commit_paths = CommitPathLedger()
         self._clone_timings: dict[str, tuple[EngineName, CloneTiming]] = {}
         self.queue: list[QueuedClone] = []
         """Sorted: clones that writes wait for, other repairs, planned clones; each by age."""
@@ -74,6 +76,7 @@ class FleetResources:
         copy.mysqld_versions = dict(self.mysqld_versions)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
+        copy._commit_paths = self._commit_paths.copy_ledger()
         copy._clone_timings = dict(self._clone_timings)
         return copy
 
@@ -130,6 +133,7 @@ class FleetResources:
     def track_record(self, cluster: str, record: ClusterRecord | None) -> None:
         """Update what is derived from the record of `cluster`, which is None after its deletion."""
         self.space.set_record(cluster, record)
+        self._commit_paths.set_record(cluster, record)
         if self._retention_clock:
             self._retention_clock.track_record(cluster, record)
         if record is None:
@@ -307,6 +311,8 @@ class FleetResources:
                 name not in basis_hosts,
                 zone_ranks[zone],
                 recipient_counts[name] // self.limits.clones_per_host,
+                # The clones that create a cluster copy almost nothing.
+                self.count_commit_neighbors(record, name) if record.completed_generation else 0,
                 load,
                 zlib.crc32(f"{record.name}/{name}".encode()),
                 name,
@@ -314,6 +320,9 @@ class FleetResources:
             for name, zone, load in candidates
         )
         return [rank[-1] for rank in sorted(ranks)]
+
+    def count_commit_neighbors(self, record: ClusterRecord, host: str) -> int:
+        return self._commit_paths.count_neighbors(record.name, host)
 
     def _count_recipients(self) -> dict[str, int]:
         """By host. Without the transactions in flight, concurrent passes would all choose the same host."""
@@ -481,6 +490,7 @@ class RecordingResources:
         self.find_disk_shortage = resources.find_disk_shortage
         self.get_mysqld_version = resources.get_mysqld_version
         self.should_evict = resources.should_evict
+        self.count_commit_neighbors = resources.count_commit_neighbors
         self.find_throttle_obstacle = resources.find_throttle_obstacle
         self.get_stop_duration = resources.get_stop_duration
         self.find_reuse_obstacle = resources.find_reuse_obstacle

@@ -86,6 +86,9 @@ class ModelResources:
     def get_rebuild_hold(self, host: str, replace_after: float) -> float:
         return 0.0
 
+    def count_commit_neighbors(self, record: ClusterRecord, host: str) -> int:
+        return 0
+
     def find_throttle_obstacle(self, record: ClusterRecord) -> None:
         return None
 

@@ -212,7 +212,7 @@ def _plan_clone_start(
     if _may_have_deposed_tail(view, recipient):
         return Wait(AwaitingConfirmation((recipient.name,)))
     donors_by_recipient = {
-        replica.name: _rank_donors(view, primary, replica)
+        replica.name: _rank_donors(view, primary, replica, resources)
         for replica in view.replicas
         if _is_idle(view, replica)
         and not _may_have_deposed_tail(view, replica)
@@ -345,7 +345,7 @@ def _is_abort_pending(view: ClusterView, donor: InstanceRecord) -> bool:
 
 
 def _rank_donors(
-    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord
+    view: ClusterView, primary: InstanceRecord, recipient: InstanceRecord, resources: Resources
 ) -> list[InstanceRecord]:
     """Return the free donors, starting with those that commits need least, then those that send least."""
     failures = list_recent_failures(recipient)
@@ -369,6 +369,7 @@ def _rank_donors(
             donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
             -sum(get_lineage(view.record, item, donor) for item in idle_recipients),
+            resources.count_commit_neighbors(view.record, donor.placement.host),
             donor.placement.zone not in recipient_zones,
         ),
     )
