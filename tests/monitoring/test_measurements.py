@@ -144,7 +144,9 @@ def test_growth_from_1_to_8_replicas_has_one_estimate():
     started_at = cluster.now
     cluster.run_for(0.1)
     estimate = estimate_remaining_seconds(
-        create_view(cluster, {}), [clone.instance for clone in cluster.resources.queue]
+        create_view(cluster, {}),
+        [clone.instance for clone in cluster.resources.queue],
+        cluster.resources,
     )
     while cluster.record.completed_generation < 2:
         cluster.run_for(0.02)
@@ -170,7 +172,7 @@ def run_resize(cluster, passes):
 
 
 def test_report_is_complete_after_a_controller_restart_and_names_every_gap(cluster):
-    first, second = ResizeReporter(), ResizeReporter()
+    first, second = ResizeReporter(cluster.resources), ResizeReporter(cluster.resources)
     text = run_resize(cluster, [(first, 0, "a", 500), (second, 30, "a", 530)])
     assert text.startswith("took 30s; commit p99 1ms before, 10ms during")
     assert text.endswith("commits: 3,000; refused writes: 0")
@@ -197,13 +199,15 @@ def test_report_names_the_change_and_its_cancellation(is_cancelled, expected_sta
         cluster.record = commands.cancel_resize(cluster.record)
         stored = stored.declare_record(cluster.record, is_resize=False)
     cluster.run_for(10)
-    report = ResizeReporter().create_report(stored.resize_measurement, cluster.record, cluster.now)
+    report = ResizeReporter(cluster.resources).create_report(
+        stored.resize_measurement, cluster.record, cluster.now
+    )
     assert report.is_cancelled == is_cancelled
     assert describe_report(report).startswith(expected_start)
 
 
 def test_report_separates_the_time_of_a_pause(cluster):
-    reporter, measurement = ResizeReporter(), ResizeMeasurement(started_at=0)
+    reporter, measurement = ResizeReporter(cluster.resources), ResizeMeasurement(started_at=0)
     for now, is_paused in ((10, True), (20, True), (50, False)):
         stored = StoredCluster(
             record=commands.set_paused(cluster.record, is_paused), resize_measurement=measurement

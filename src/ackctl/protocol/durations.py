@@ -50,6 +50,16 @@ class PageCopy(NamedTuple):
         return self.size // PAGE_SIZE * DONOR_MEMORY_PER_PAGE
 
 
+class CopyLimits(NamedTuple):
+    """The bytes per second that the disks and the links of a chain's hosts permit."""
+
+    data_rate: float = math.inf
+    link_rate: float = math.inf
+
+
+UNLIMITED_COPY = CopyLimits()
+
+
 def _estimate_changes(
     observations: Collection[Observation], data_size: int, copy_rate: float
 ) -> tuple[float, float]:
@@ -106,6 +116,7 @@ class CloneDurations:
         fleet_timings: Collection[CloneTiming] = (),
         *,
         has_basis: bool = False,
+        limits: CopyLimits = UNLIMITED_COPY,
     ) -> None:
         """`fleet_timings` are of other clusters, and supply the copy rate if this one has measured none.
 
@@ -121,10 +132,13 @@ class CloneDurations:
         if isinstance(settings := spec.engine_settings, SimSettings):
             self._data_size = self._data_size or settings.data_size
             self._max_rate = min(self._max_rate, settings.link_bandwidth)
-        self._max_data_rate = max(self._max_rate, MAX_ENCODED_RATE)
         self._link_share = _estimate_link_share(observations, rate_timings, has_basis=has_basis)
+        limited_rate = min(limits.data_rate, limits.link_rate / self._link_share)
+        self._max_data_rate = min(max(self._max_rate, MAX_ENCODED_RATE), limited_rate)
         rate_timings = rate_timings or list(fleet_timings)
-        self.is_copy_rate_assumed = not rate_timings and spec.engine != "sim"
+        self.is_copy_rate_assumed = (
+            not rate_timings and spec.engine != "sim" and limited_rate * self._link_share >= self._max_rate
+        )
         self._copy_rate = statistics.median(
             [self._predict_copy_rate(timing) for timing in rate_timings] or [self._predict_copy_rate(None)]
         )
@@ -152,7 +166,9 @@ class CloneDurations:
         self.apply_rate = apply_rate
         # A copy includes the writes up to the start of its redo copy.
         backlog_seconds = self._recovery_size / self._copy_rate + self.restart_seconds
-        self.catch_up_seconds = backlog_seconds * commit_rate / (apply_rate - commit_rate)
+        self.catch_up_factor = commit_rate / (apply_rate - commit_rate)
+        """The catch-up for each second of commits."""
+        self.catch_up_seconds = backlog_seconds * self.catch_up_factor
         self.warm_up_seconds = min(
             spec.warm_up_timeout, statistics.median(timing.warm_up_seconds for timing in timings)
         )

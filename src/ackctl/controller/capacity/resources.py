@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import EngineName
+from ackctl.controller.capacity.bandwidths import compute_copy_limits
 from ackctl.controller.capacity.claims import (
     DONOR_SPACE_POOL,
     FLEET_CLONE_POOL,
@@ -30,7 +31,9 @@ from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.retention_clock import RetentionClock
 from ackctl.controller.state.schema import QueuedClone, StoredHost
 from ackctl.protocol.basis import list_bases
+from ackctl.protocol.durations import CopyLimits
 from ackctl.protocol.observation import CloneTiming
+from ackctl.protocol.pacing import HostCapacity
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.resources import DiskShortage
 
@@ -55,6 +58,7 @@ class FleetResources:
         """By host, its last value in `unreachable_since` that belonged to a mass failure."""
         self._recovery_deadlines: dict[str, float] = {}
         self.mysqld_versions: dict[str, str] = {}
+        self.capacities: dict[str, HostCapacity] = {}
         self.cpu = CpuLedger()
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
@@ -74,6 +78,7 @@ class FleetResources:
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
         copy._mass_failures = dict(self._mass_failures)
         copy.mysqld_versions = dict(self.mysqld_versions)
+        copy.capacities = dict(self.capacities)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
         copy._commit_paths = self._commit_paths.copy_ledger()
@@ -146,6 +151,9 @@ class FleetResources:
     def get_stop_duration(self, cluster: str, stopped_at: float) -> float:
         clock = self._retention_clock
         return clock.get_stop_duration(cluster, stopped_at) if clock else math.inf
+
+    def get_copy_limits(self, record: ClusterRecord, recipient: InstanceRecord) -> CopyLimits:
+        return compute_copy_limits(record, recipient, self.hosts, self.capacities)
 
     def list_clone_timings(self, engine: EngineName) -> list[CloneTiming]:
         return [timing for timed_engine, timing in self._clone_timings.values() if timed_engine == engine]

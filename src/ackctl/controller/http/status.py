@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 from msgspec import UNSET
@@ -26,7 +27,7 @@ from ackctl.controller.http.verification_status import (
     get_verification_time,
 )
 from ackctl.controller.monitoring.failover_time import estimate_failover_seconds
-from ackctl.controller.monitoring.progress import estimate_remaining_seconds
+from ackctl.controller.monitoring.progress import PhaseStart, estimate_remaining_seconds
 from ackctl.controller.monitoring.reports import is_held
 from ackctl.controller.monitoring.switchover import is_switching_over
 from ackctl.controller.monitoring.writes import count_working_ackers, get_confirmed_ack_count, get_write_state
@@ -97,6 +98,7 @@ def create_cluster_status(
     resources: FleetResources,
     controller: str | None,
     stall_durations: Mapping[str, float],
+    phase_starts: Mapping[str, PhaseStart] = MappingProxyType({}),
 ) -> ClusterStatus:
     record = cluster.record
     primary = observations.get(record.primary.instance) if record.primary else None
@@ -137,7 +139,9 @@ def create_cluster_status(
         commit_latency=primary.commit_latency if primary and writes == "accepted" else None,
         commit_p99=statistics.recent_p99 if statistics else None,
         commit_rate=(primary.apply_rate if primary else 0.0) if is_rate_known else UNSET,
-        remaining_seconds=estimate_remaining_seconds(view, queued_clones) if is_progressing else None,
+        remaining_seconds=estimate_remaining_seconds(view, queued_clones, resources, phase_starts)
+        if is_progressing
+        else None,
         estimated_failover_seconds=estimate_failover_seconds(view) if writes == "accepted" else None,
         commit_delay=primary.commit_delay if primary and writes == "accepted" else 0.0,
         discard_count=cluster.discard_count,

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ackctl.api.reports import RemovalReport, ResizeReport
 from ackctl.config.units import format_duration
+from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.monitoring.measurement import ResizeMeasurement, StoredTotals
 from ackctl.controller.monitoring.progress import estimate_remaining_seconds
 from ackctl.controller.state.schema import StoredCluster
@@ -20,7 +21,8 @@ MAX_REPORT_DELAY = 2.0
 
 
 class ResizeReporter:
-    def __init__(self) -> None:
+    def __init__(self, resources: FleetResources) -> None:
+        self._resources = resources
         self._statistics: dict[str, CommitStatistics] = {}
         """The last report of the present meter, and of the one that the stored measurement names."""
 
@@ -45,6 +47,7 @@ class ResizeReporter:
                 seconds = estimate_remaining_seconds(
                     ClusterView(cluster.record, view.observations, view.now),
                     [clone.instance for clone in cluster.queued_clones],
+                    self._resources,
                 )
                 measurement = replace(measurement, estimated_seconds=seconds)
         if is_held(cluster):

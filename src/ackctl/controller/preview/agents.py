@@ -1,9 +1,11 @@
 """A model of a cluster's agents: healthy instances obey at once, and failed ones stay as observed."""
 
-from collections.abc import Collection, Mapping
+import functools
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.monitoring.comparisons import estimate_comparison
 from ackctl.protocol import reuse
 from ackctl.protocol.basis import has_basis
@@ -17,11 +19,11 @@ from ackctl.protocol.configuration import (
     ReplicaRole,
     WriteMode,
 )
-from ackctl.protocol.durations import CloneDurations
+from ackctl.protocol.durations import CloneDurations, PageCopy
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
-from ackctl.protocol.observation import CloneTiming, InstanceState, Observation, SettingsReport
+from ackctl.protocol.observation import InstanceState, Observation, SettingsReport
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.verification import Difference, VerificationReport, VerificationState
 from ackctl.protocol.view import ClusterView
@@ -38,7 +40,7 @@ class ModeledAgents:
         self,
         record: ClusterRecord,
         observations: Mapping[str, Observation],
-        fleet_timings: Collection[CloneTiming] = (),
+        resources: FleetResources | None = None,
     ) -> None:
         self._observed = observations
         self._initial_record = record
@@ -54,13 +56,19 @@ class ModeledAgents:
         """By the number of the order."""
         primary = observations.get(record.primary.instance) if record.primary else None
         commit_rate = primary.apply_rate if primary else 0.0
-        inputs = record.spec, observations.values(), commit_rate, record.clone_timing, fleet_timings
-        self._durations = CloneDurations(*inputs)
-        self._delta_durations = CloneDurations(*inputs, has_basis=True)
+        self._resources = resources or FleetResources()
+        fleet_timings = self._resources.list_clone_timings(record.spec.engine)
+        inputs = record.spec, list(observations.values()), commit_rate, record.clone_timing, fleet_timings
+        self._create_durations = functools.partial(CloneDurations, *inputs)
+        self._durations = self._create_durations()
+        """Of the last modeled clone, or without any host's limits."""
         self.link_size = 0
         """What the donors send for the modeled clones."""
-        self.page_copy = self._durations.page_copy
         self._chain_ids: set[str] = set()
+
+    @property
+    def page_copy(self) -> PageCopy:
+        return self._durations.page_copy
 
     @property
     def is_copy_rate_assumed(self) -> bool:
@@ -226,7 +234,8 @@ class ModeledAgents:
         # A chain omits only the pages that all its members have.
         members = filter(None, (record.instances.get(member.instance) for member in chain.members))
         is_delta = all(has_basis(self._initial_record, member) for member in members)
-        durations = self._delta_durations if is_delta else self._durations
+        limits = self._resources.get_copy_limits(record, record.instances[name])
+        self._durations = durations = self._create_durations(has_basis=is_delta, limits=limits)
         if chain.chain_id not in self._chain_ids:
             self._chain_ids.add(chain.chain_id)
             self.link_size += durations.link_size

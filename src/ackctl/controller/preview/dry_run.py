@@ -56,7 +56,7 @@ class ClusterRun:
         self._awaits_verification = record.verification is not None and not record.verification.is_started
         self._view = ClusterView(record, observations, now)
         self._retained_copies = create_retained_statuses(self._view, resources)
-        self._agents = ModeledAgents(record, observations, resources.list_clone_timings(record.spec.engine))
+        self._agents = ModeledAgents(record, observations, resources)
         self._divergence = find_divergence(ClusterView(record, observations, now))
         self._started_at = self._last_step_at = now
         self._reported_steps: list[steps.Step] = []

@@ -24,7 +24,7 @@ from ackctl.controller.http.status import (
     create_cluster_status,
 )
 from ackctl.controller.monitoring.history import LatencyHistory
-from ackctl.controller.monitoring.progress import CloneStallTracker
+from ackctl.controller.monitoring.progress import CloneStallTracker, PhaseTracker
 from ackctl.controller.monitoring.reports import ResizeReporter, count_discards, describe_report
 from ackctl.controller.notifier import Notifier
 from ackctl.controller.reconcile.report_filter import is_steady
@@ -76,7 +76,8 @@ class Reconciler:
         self._context = context
         self._history = context.histories.setdefault(name, LatencyHistory())
         self._stall_tracker = CloneStallTracker()
-        self._reporter = ResizeReporter()
+        self._phase_tracker = PhaseTracker()
+        self._reporter = ResizeReporter(context.resources)
         self._is_woken = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = 0.0
@@ -165,6 +166,7 @@ class Reconciler:
             context.resources,
             context.controller_name,
             self._stall_tracker.get_stall_durations(time.time()),
+            self._phase_tracker.starts,
         )
 
     def _get_cluster(self) -> StoredCluster:
@@ -235,6 +237,7 @@ class Reconciler:
         view = ClusterView(record, observations, now)
         self._history.add_view(view)
         self._stall_tracker.add_view(view)
+        self._phase_tracker.add_view(view)
         if self.link.send_log_policies(view):
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)

@@ -19,7 +19,7 @@ from ackctl.controller.state.cache import StoreCache
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.messages import Report
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.pacing import DeclaredCapacity
+from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity
 
 RESOURCE_CHANGE_DELAY = 0.005
 """Combines the changes of one watch update into one scan of the waiting clusters."""
@@ -80,6 +80,7 @@ class Supervisor:
 
     def handle_host_report(self, host: str, report: Report) -> None:
         self.resources.mysqld_versions[host] = report.mysqld_version
+        self.resources.capacities[host] = report.capacity or HostCapacity()
         if self.resources.cpu.set_shortage(host, report.cpu_shortage):
             self._has_resource_change.set()
 
