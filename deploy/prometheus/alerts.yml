@@ -104,11 +104,11 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} exceeds max_replica_lag; run: ackctl status {{ $labels.cluster }}"
 
-      # A failover takes 3 s without a backlog.
+      # A failover takes 3 s without a backlog, so a lower limit would always fire.
       - alert: AckctlFailoverSlow
         expr: >-
           max by (cluster) (ackctl_cluster_estimated_failover_seconds)
-          > (max by (cluster) (ackctl_cluster_max_failover_lag_seconds) + 3
+          > (clamp_min(max by (cluster) (ackctl_cluster_max_failover_lag_seconds), 5)
              or max by (cluster) (ackctl_cluster_estimated_failover_seconds) * 0 + 30)
         for: 1m
         labels:

@@ -21,6 +21,18 @@ because an applier that keeps up runs at the primary's rate. The estimate takes 
 
 The backlog travels with the lease requests, so no controller is needed.
 
+## Measured
+
+One run on each engine, on a shared machine, with `max_failover_lag = "10s"`, two slowed replicas and 32 connections.
+
+| Engine | Offered; applied | Backlog | Delay | Loss of the primary's host |
+|---|---|---|---|---|
+| MySQL 8.4 | 500/s; 380/s | 5.3 to 7.4 s | 40 to 150 ms | 7.8 s, at a backlog of 7.0 s |
+| Simulator | 3,000/s at first; 600/s | 10.8 s after the jump, then 6.8 to 7.3 s | 130 to 250 ms | 7.0 s, at 7.0 s |
+
+The checker passed the MySQL run, in which a seventh of the offered writes failed: the load was open-loop, and the run included the failover.
+My first estimate added 3 s for the detection to the backlog, and said 10 s for both. The applier keeps running during the detection, so the two overlap.
+
 ## A dead agent
 
 `binlog_group_commit_sync_delay` is global, and outlives its session. A cap alone leaves a cluster throttled after its peak, and a hot row then gets four commits a second.

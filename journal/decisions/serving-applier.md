@@ -31,6 +31,27 @@ Part of this gain is CPU time taken from the other work. On a quieter machine a 
 - An ordinary thread on the same cores woke up 2.8 ms late at p99, against 1.7 ms. So a copy that does not serve yet, and a long statement, keep `SCHED_BATCH`.
 - The shipped unit does not grant the privilege, because the effect on a neighbor's commits has not been measured.
 
+## The guard's check of each sync
+
+The [check for XA commits](xa-commit-hooks.md) suspends one call for each commit group, so payments with hot rows and small groups pay most. The target of 3% is not met for them.
+These turns lasted 0.3 s. The last two columns are the guard's shares of the elapsed time.
+
+| Payments | Rate against no guard | Running | Waiting for a core |
+|---|---|---|---|
+| `SCHED_BATCH` workers | 0.91 (0.77 to 1.13) | 2.0% | 14% |
+| The same, and a scheduler slice of 0.1 ms for the guard | 0.91 (0.72 to 1.12) | 1.9% | 9% |
+| `SCHED_RR` workers | 0.92 (0.80 to 1.05) | 2.8% | 41% |
+| **The same, and `SCHED_RR` for the guard (chosen)** | 0.95 (0.85 to 1.15) | 4.9% | 0.5% |
+
+On busy cores the cost is thus mostly the wait for a core, and real-time workers made that worse, because the kernel wakes the guard on their core.
+The waits include the guard's idle threads, which each call wakes too. With idle cores the running share should remain, which I could not measure.
+
+## Encryption and TLS
+
+`perf` sampled an encrypted cluster for 12 s at 970 transactions/s. The clients used a Unix socket, and the replica TLS.
+On the primary, libcrypto had 8.5% of the samples and libssl 0.8%. On the replica, libcrypto had 4.8% and libssl under 0.5%, beside 39% in the kernel.
+The AES routines were about a third of the first figure and a fifth of the second. Neither explains the gap, so nothing changed.
+
 ## GTID_ONLY stays off
 
 It requires `REQUIRE_ROW_FORMAT`, and `superuser.cnf` can still log a statement event, as `pt-table-checksum` does. That stops every applier.

@@ -9,6 +9,7 @@ import pytest
 from ackctl.engines.mysql.replica import backlog_tuning
 from ackctl.engines.mysql.replica.thread_scheduling import split_cores
 from tests.support.engine_cluster import wait_until
+from tests.support.syscall_guard import find_guard
 
 pytestmark = pytest.mark.mysql
 
@@ -41,17 +42,19 @@ async def test_real_time_workers_leave_half_of_the_cores(mysql_cluster, monkeypa
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
     await replica.engine.set_gate(is_open=case != "not_serving")
+    guard = find_guard(replica)
     cores = frozenset(os.sched_getaffinity(replica.engine.find_process().pid))
 
     async def read_scheduling():
-        """Return the policies and cores of the workers, and those of the coordinator and the receiver."""
+        """Return the guard's policy, and the policies and cores of the workers and of the other threads."""
         await replica.engine.read_status()
         async with replica.open_root_session() as session:
             groups = [
                 await session.execute(THREADS_QUERY, pattern)
                 for pattern in ("%/replica_worker", "thread/sql/replica_sql", "thread/sql/replica_io")
             ]
-        return [
+        guard_policy = os.sched_getscheduler(guard.pid) & ~os.SCHED_RESET_ON_FORK
+        return guard_policy, *[
             {
                 (
                     os.sched_getscheduler(row["id"]) & ~os.SCHED_RESET_ON_FORK,
@@ -62,12 +65,12 @@ async def test_real_time_workers_leave_half_of_the_cores(mysql_cluster, monkeypa
             for rows in (groups[0], [*groups[1], *groups[2]])
         ]
 
-    default = [{(os.SCHED_OTHER, cores)}] * 2
-    expected = [{(os.SCHED_BATCH, cores)}, default[1]]
+    default = os.SCHED_OTHER, {(os.SCHED_OTHER, cores)}, {(os.SCHED_OTHER, cores)}
+    expected = os.SCHED_OTHER, {(os.SCHED_BATCH, cores)}, default[2]
     if case in ("promotion", "agent_restart") and len(cores) > 1 and has_real_time_privilege():
         worker_cores, other_cores = map(frozenset, split_cores(cores))
         assert len(worker_cores) <= len(other_cores) and worker_cores.isdisjoint(other_cores)
-        expected = [{(os.SCHED_RR, worker_cores)}, {(os.SCHED_OTHER, other_cores)}]
+        expected = os.SCHED_RR, {(os.SCHED_RR, worker_cores)}, {(os.SCHED_OTHER, other_cores)}
     async with replica.open_root_session() as lock_holder:
         await lock_holder.execute("LOCK TABLES app.items READ LOCAL")
         assert await primary.write_row("first") and await primary.write_row("second")

@@ -4,8 +4,10 @@ from ackctl.protocol.backlog import Backlog, select_failover_backlogs
 from ackctl.protocol.eligibility import may_promote
 from ackctl.protocol.view import ClusterView
 
-BASE_FAILOVER_DURATION = 3.0
+MIN_FAILOVER_DURATION = 3.0
 """Seconds for the detection, the fence and the promotion (docs/performance.md)."""
+PROMOTION_DURATION = 1.0
+"""Seconds that follow a longer backlog. The applier keeps running during the detection."""
 
 
 def find_shortest_backlog(view: ClusterView) -> Backlog | None:
@@ -28,4 +30,4 @@ def find_shortest_backlog(view: ClusterView) -> Backlog | None:
 
 def estimate_failover_seconds(view: ClusterView) -> float | None:
     backlog = find_shortest_backlog(view)
-    return round(BASE_FAILOVER_DURATION + backlog.seconds, 1) if backlog else None
+    return round(max(MIN_FAILOVER_DURATION, backlog.seconds + PROMOTION_DURATION), 1) if backlog else None

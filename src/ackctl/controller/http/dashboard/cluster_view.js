@@ -74,7 +74,7 @@ function createFigures(cluster) {
   const remaining = cluster.remaining_seconds ? `, about ${formatDuration(Math.ceil(cluster.remaining_seconds))} left` : "";
   const failoverSeconds = cluster.estimated_failover_seconds;
   // The limit of the alert AckctlFailoverSlow.
-  const failoverLimit = spec.max_failover_lag ? spec.max_failover_lag + 3 : 30;
+  const failoverLimit = Math.max(spec.max_failover_lag ?? 30, 5);
   const flowControl = spec.max_failover_lag ? `backlog limit ${formatDuration(spec.max_failover_lag)}` : "no backlog limit";
   const servingCount = countServingReplicas(cluster);
   return createElement(

@@ -5,7 +5,7 @@ import os
 
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
-from ackctl.engines.mysql.syscall_guard.commit_delay import COMMIT_DELAY_NAME
+from ackctl.engines.mysql.syscall_guard.settings import COMMIT_DELAY_NAME
 
 _VARIABLE = "binlog_group_commit_sync_delay"
 

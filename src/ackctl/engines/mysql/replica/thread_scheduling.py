@@ -40,6 +40,14 @@ def _set_policy(thread_id: int, policy: int) -> None:
         os.sched_setscheduler(thread_id, policy | flag, os.sched_param(os.sched_get_priority_min(policy)))
 
 
+def schedule_guard(pid: int, policy: int) -> None:
+    """Each commit group waits for the guard, which is the server's child and uses a twentieth of a core."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for child_pid in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            for thread_id in os.listdir(f"/proc/{child_pid}/task"):
+                _set_policy(int(thread_id), policy)
+
+
 async def schedule_threads(session: Session, pid: int, policy: int) -> None:
     """Give the workers `policy`. With SCHED_RR they leave half of the cores to all other threads.
 
@@ -59,3 +67,4 @@ async def schedule_threads(session: Session, pid: int, policy: int) -> None:
                 _set_policy(thread_id, policy)
             if policy != os.SCHED_RR and os.sched_getaffinity(thread_id) == own_cores:
                 os.sched_setaffinity(thread_id, cores)
+    schedule_guard(pid, os.SCHED_RR if policy == os.SCHED_RR else os.SCHED_OTHER)

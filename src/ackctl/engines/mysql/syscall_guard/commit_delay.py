@@ -6,9 +6,8 @@ import threading
 import time
 
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer, QueryError
+from ackctl.engines.mysql.syscall_guard.settings import COMMIT_DELAY_NAME
 
-COMMIT_DELAY_NAME = "commit-delay"
-"""A link to the user's own delay. It exists during flow control, and a change of its time renews that."""
 INTERVAL = 1.0
 MAX_UNRENEWED_INTERVAL_COUNT = 3
 

@@ -22,7 +22,10 @@ EXEMPTION_FILE_NAME = "skip-commit-check"
 """Unless it exists, the guard checks the commits in each new file of the binary log."""
 CHECKED_LOG_NAME = "checked-log"
 """A link to the server's descriptor whose syncs are suspended. It dangles while commits are not checked."""
+COMMIT_DELAY_NAME = "commit-delay"
+"""A link to the user's own delay. It exists during flow control, and a change of its time renews that."""
 FILE_NAMES = (
+    COMMIT_DELAY_NAME,
     THREAD_FILE_NAME,
     FIFO_NAME,
     VERSION_FILE_NAME,
