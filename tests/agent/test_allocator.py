@@ -134,6 +134,13 @@ def test_budget_is_divided_by_priority_and_then_fairly(requests, expected_amount
     assert divide_budget(6, requests) == expected_amounts
 
 
+def test_a_host_without_a_busy_database_reserves_no_core():
+    demands = [Demand(direction=Direction.RECEIVE, load=JobLoad(3.0, 300e6))]
+    for idle_core_count in (0.0, 5.0):
+        [grant] = allocate_resources(HostLoad(8, idle_core_count, write_rate=1.0), demands)
+        assert (grant.is_paced, grant.rate, grant.core_count) == (True, None, 3 + idle_core_count)
+
+
 def test_a_catch_up_gets_the_rate_that_it_needs_to_finish():
     demand = Demand(direction=Direction.RECEIVE, min_rate=30e6, load=JobLoad(4.0, 24e6))
     assert allocate_resources(HostLoad(4, 0.0, 0.0, 100e6, 100e6), [demand])[0].rate == 30e6

@@ -88,7 +88,7 @@ async def test_suspension_of_a_relay_expires_without_its_agent(member_relay, mon
 
 
 async def test_every_recipient_reports_what_limits_the_chain(agent):
-    await start_chain(agent, 64 * MIB, max_rate=MIB // 8)
+    await start_chain(agent, 16 * MIB, max_rate=MIB // 8)
     await agent.wait_until(NAMES[0], lambda seen: seen.limited_by == Limit(LimitKind.CAP, MIB // 8))
 
     override = PacingOverride(mode=PacingMode.SUSPENDED)

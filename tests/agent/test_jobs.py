@@ -1,15 +1,21 @@
 """Jobs get their grants from measured loads, and share a host's workers by priority."""
 
 import asyncio
+import socket
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from ackctl.agent.jobs.scheduler import JobKind, JobScheduler
 from ackctl.agent.jobs.workers import WorkerPool
 from ackctl.agent.resources import meters
 from ackctl.agent.resources.allocator import Demand, JobLoad, Priority
+from ackctl.engines.disk import client
+from ackctl.engines.disk.client import shorten_socket_path
+from ackctl.engines.disk.messages import Direction, Permit, PermitRequest
 from ackctl.protocol.grant import Usage
+from tests.support.agent_harness import WAIT_TIMEOUT
 
 
 def test_only_the_cores_of_the_affinity_are_measured(monkeypatch):
@@ -46,6 +52,30 @@ async def test_a_worker_with_a_part_of_a_core_rests_after_each_step():
         ended_at = loop.time()
     async with pool.acquire_worker(0):
         assert loop.time() - ended_at >= 0.05
+
+
+async def test_a_step_waits_for_the_limiter_of_its_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(client, "ANSWER_TIMEOUT", WAIT_TIMEOUT)
+    has_run, path = asyncio.Event(), str(tmp_path / "disk.sock")
+
+    async def run_step(job):
+        job.get_disk_socket = lambda: path
+        async with job.acquire_worker():
+            has_run.set()
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        with shorten_socket_path(path) as name:
+            listener.bind(name)
+        listener.listen()
+        listener.setblocking(False)
+        job, loop = JobScheduler().start_job("scan", Priority.NORMAL, run_step), asyncio.get_running_loop()
+        async with asyncio.timeout(WAIT_TIMEOUT):
+            with (await loop.sock_accept(listener))[0] as connection:
+                request = msgspec.msgpack.decode(await loop.sock_recv(connection, 4096), type=PermitRequest)
+                assert request.direction is Direction.READ and not has_run.is_set()
+                connection.send(msgspec.msgpack.encode(Permit(request.size, 0, 1e6)))
+                await job.task
+    assert has_run.is_set()
 
 
 async def test_a_free_worker_goes_to_the_most_urgent_job_that_still_waits():

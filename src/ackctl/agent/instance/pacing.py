@@ -87,6 +87,12 @@ class InstancePacing:
         """Return that of the newest job."""
         return (self._jobs[-1].chain_limit or self._jobs[-1].grant.limit) if self._jobs else None
 
+    def get_served_write_rate(self) -> float:
+        """Return the transactions per second of the instance, or 0 if no commit or reader depends on them."""
+        role, observation = self._state_file.current.configuration.role, self._get_observation()
+        is_needed = isinstance(role, PrimaryRole) or role.acking or role.serving
+        return observation.apply_rate if is_needed and observation else 0.0
+
     def get_own_write_state(self) -> WriteState:
         configuration, observation = self._state_file.current.configuration, self._get_observation()
         if not isinstance(role := configuration.role, PrimaryRole) or observation is None:

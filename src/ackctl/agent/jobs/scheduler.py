@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from enum import Enum
@@ -14,6 +15,8 @@ from ackctl.agent.jobs.workers import WorkerPool
 from ackctl.agent.resources.allocator import Demand, Direction, JobLoad, Priority, allocate_resources
 from ackctl.agent.resources.meters import HostMeter, JobMeter
 from ackctl.agent.timing import align_poll_interval
+from ackctl.engines.disk.client import DiskClient
+from ackctl.engines.disk.messages import Direction as DiskDirection
 from ackctl.engines.disk.messages import DiskCapacity
 from ackctl.protocol.grant import Grant, Usage
 from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity, Limit
@@ -22,6 +25,8 @@ RATE_WINDOW = 30.0
 BLOCKER_DELAY = 3.0
 """A failed step that is repeated with success within this time is not reported."""
 ALLOCATION_INTERVAL = 0.25
+STEP_READ_SIZE = 1024**2
+"""An estimate. The limiter charges what a step really reads to the next permit."""
 
 
 class JobKind(Enum):
@@ -121,12 +126,19 @@ class WorkerJob(Job):
         self.progress = Progress()
         self._workers = workers
         self._step_seconds = 0.0
+        self.get_disk_socket: Callable[[], str] = str
+        """Returns the path of the limiter of the disk that the steps read, or "" for no limit."""
+        self._disk, self._disk_lock = DiskClient(DiskDirection.READ), asyncio.Lock()
         self.task = asyncio.create_task(function(self), name=name)
+        self.task.add_done_callback(lambda _: self._disk.close())
 
     @contextlib.asynccontextmanager
     async def acquire_worker(self) -> AsyncIterator[None]:
         """Enclose each step that keeps a core or a disk of this host busy."""
         async with self._workers.acquire_worker(self.priority):
+            async with self._disk_lock:
+                self._disk.socket_path = self.get_disk_socket()
+                await self._disk.acquire(STEP_READ_SIZE)
             started_at = time.monotonic()
             try:
                 yield
@@ -134,7 +146,7 @@ class WorkerJob(Job):
                 self._step_seconds += time.monotonic() - started_at
 
     def measure_demand(self) -> Demand:
-        self.report_usage(Usage(cpu_seconds=self._step_seconds))
+        self.report_usage(Usage(cpu_seconds=self._step_seconds, disk_wait_seconds=self._disk.wait_seconds))
         return super().measure_demand()
 
     def cancel(self) -> None:
@@ -142,7 +154,13 @@ class WorkerJob(Job):
 
 
 class JobScheduler:
-    def __init__(self, get_learned_capacity: Callable[[], DiskCapacity] = DiskCapacity) -> None:
+    def __init__(
+        self,
+        get_learned_capacity: Callable[[], DiskCapacity] = DiskCapacity,
+        get_write_rate: Callable[[], float] = lambda: math.inf,
+    ) -> None:
+        """`get_write_rate` returns `HostLoad.write_rate`."""
+        self._get_write_rate = get_write_rate
         self._get_learned_capacity = get_learned_capacity
         self.workers = WorkerPool()
         self.declared_capacity = DeclaredCapacity()
@@ -194,6 +212,7 @@ class JobScheduler:
 
     def _renew_grants(self) -> None:
         load = self._meter.measure_load(self.declared_capacity.link_bandwidth, time.monotonic())
+        load = load._replace(write_rate=self._get_write_rate())
         grants = allocate_resources(load, [job.measure_demand() for job in self._jobs])
         for job, grant in zip(self._jobs, grants, strict=True):
             job.grant = grant

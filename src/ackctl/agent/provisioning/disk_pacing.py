@@ -5,7 +5,6 @@ from pathlib import Path
 
 from ackctl.agent.instance.instance import Instance
 from ackctl.engines.disk.messages import DiskCapacity
-from ackctl.protocol.configuration import PrimaryRole
 
 
 def ensure_disk_limiter(instance: Instance) -> str:
@@ -14,7 +13,8 @@ def ensure_disk_limiter(instance: Instance) -> str:
     if not instance.pacing.is_paced() or (device_number := _read_device_number(directory)) is None:
         return ""
     if not any(
-        _is_serving_writes(other) and _read_device_number(_get_storage_directory(other)) == device_number
+        other.pacing.get_served_write_rate()
+        and _read_device_number(_get_storage_directory(other)) == device_number
         for other in host.list_instances()
     ):
         return ""
@@ -23,13 +23,6 @@ def ensure_disk_limiter(instance: Instance) -> str:
     limiter = host.disk_limiters.ensure_limiter(directory, DiskCapacity(bandwidth, iops, bandwidth, iops))
     instance.pacing.device_rate = limiter.report.byte_rate if limiter else 0.0
     return limiter.socket_path if limiter else ""
-
-
-def _is_serving_writes(instance: Instance) -> bool:
-    """Return whether commits, or the readers of a replica, depend on how fast `instance` writes."""
-    role = instance.state_file.current.configuration.role
-    is_needed = isinstance(role, PrimaryRole) or role.acking or role.serving
-    return is_needed and instance.observation is not None and instance.observation.apply_rate > 0
 
 
 def _get_storage_directory(instance: Instance) -> Path:

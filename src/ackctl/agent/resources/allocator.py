@@ -19,6 +19,8 @@ MIN_SPARE_CORE_SHARE = 0.4
 """Jobs get this part of the spare cores even if that leaves less than the reserve."""
 MIN_CORE_BUDGET = 0.25
 MIN_JOB_CORE_COUNT = 0.02
+MIN_PROTECTED_WRITE_RATE = 5.0
+"""Transactions per second. Heartbeats and probes stay below this, and the jobs' low priority suffices."""
 LINK_UTILIZATION = 0.9
 """Of a declared bandwidth. The rest absorbs the databases' bursts and the packet headers."""
 DEMAND_FACTOR = 1.5
@@ -53,6 +55,12 @@ class HostLoad(NamedTuple):
     send_rate: float = 0.0
     receive_rate: float = 0.0
     link_bandwidth: float | None = None
+    write_rate: float = math.inf
+    """The transactions per second of the databases on which clients depend."""
+
+    @property
+    def needs_idle_cores(self) -> bool:
+        return self.write_rate >= MIN_PROTECTED_WRITE_RATE
 
 
 class JobLoad(NamedTuple):
@@ -87,7 +95,6 @@ class Demand(NamedTuple):
 def compute_core_budget(core_count: int, spare_core_count: float) -> float:
     """`spare_core_count` is what would be idle without the paced jobs."""
     reserve = max(MIN_RESERVED_CORE_COUNT, RESERVED_CORE_SHARE * core_count)
-    spare_core_count = min(spare_core_count, core_count)
     return max(MIN_CORE_BUDGET, MIN_SPARE_CORE_SHARE * spare_core_count, spare_core_count - reserve)
 
 
@@ -122,7 +129,10 @@ def allocate_resources(host: HostLoad, demands: Sequence[Demand]) -> list[Grant]
 
 def _divide_cores(host: HostLoad, demands: dict[int, Demand]) -> dict[int, float]:
     used_core_count = sum(demand.load.core_count for demand in demands.values())
-    budget = compute_core_budget(host.core_count, host.idle_core_count + used_core_count)
+    spare_core_count = min(host.core_count, host.idle_core_count + used_core_count)
+    budget = (
+        compute_core_budget(host.core_count, spare_core_count) if host.needs_idle_cores else spare_core_count
+    )
     requests = [
         (demand.priority, DEMAND_FACTOR * demand.load.core_count + MIN_CORE_BUDGET)
         for demand in demands.values()
@@ -154,22 +164,27 @@ def _create_exceptional_grant(host: HostLoad, demand: Demand) -> Grant:
 
 
 def _create_shared_grant(host: HostLoad, demand: Demand, core_count: float, link_rate: float) -> Grant:
-    load, core_count = demand.load, max(MIN_JOB_CORE_COUNT, core_count)
-    kind: LimitKind | None
+    load, core_count = demand.load, max(MIN_JOB_CORE_COUNT if host.needs_idle_cores else 1.0, core_count)
+    rate, kind = _select_rate(host, demand, core_count, link_rate)
+    used_share = load.rate / rate if demand.direction else load.core_count / core_count
+    limit = _find_limit(host, demand, kind if used_share >= MIN_LIMITING_RATE_SHARE else None, rate)
+    return Grant(rate=rate if math.isfinite(rate) else None, core_count=core_count, limit=limit)
+
+
+def _select_rate(
+    host: HostLoad, demand: Demand, core_count: float, link_rate: float
+) -> tuple[float, LimitKind]:
     if demand.direction is None:
-        rate = None
-        kind = LimitKind.CPU if load.core_count >= MIN_LIMITING_RATE_SHARE * core_count else None
-    else:
-        rate_per_core = (load.rate + PRIOR_CORE_COUNT * PRIOR_RATE_PER_CORE) / (
-            load.core_count + PRIOR_CORE_COUNT
-        )
-        rate, kind = min((core_count * rate_per_core, LimitKind.CPU), (link_rate, LimitKind.LINK))
-        rate = max(rate, MIN_GRANTED_RATE, demand.min_rate)
-        if demand.override and demand.override.rate < rate:
-            rate, kind = max(SUSPENDED_RATE, demand.override.rate), LimitKind.OPERATOR
-        if load.rate < MIN_LIMITING_RATE_SHARE * rate:
-            kind = None
-    return Grant(rate=rate, core_count=core_count, limit=_find_limit(host, demand, kind, rate or 0.0))
+        return math.inf, LimitKind.CPU
+    rate_per_core = (demand.load.rate + PRIOR_CORE_COUNT * PRIOR_RATE_PER_CORE) / (
+        demand.load.core_count + PRIOR_CORE_COUNT
+    )
+    cpu_rate = core_count * rate_per_core if host.needs_idle_cores else math.inf
+    rate, kind = min((cpu_rate, LimitKind.CPU), (link_rate, LimitKind.LINK))
+    rate = max(rate, MIN_GRANTED_RATE, demand.min_rate)
+    if demand.override and demand.override.rate < rate:
+        return max(SUSPENDED_RATE, demand.override.rate), LimitKind.OPERATOR
+    return rate, kind
 
 
 def _find_limit(host: HostLoad, demand: Demand, kind: LimitKind | None, rate: float) -> Limit | None:

@@ -73,7 +73,7 @@ class Host:
         self.disk = HostDiskMonitor(self._directory, deletion_pacer)
         self.cpu = CpuMonitor(settings.cpu_shortage_percent)
         disk_limiters = DiskLimiters(self._directory.parent)
-        self.jobs = JobScheduler(disk_limiters.get_learned_capacity)
+        self.jobs = JobScheduler(disk_limiters.get_learned_capacity, self._sum_served_write_rates)
         peers = PeerClient(settings, http_session)
         self.leases = LeaseExchange(peers)
         self.mysqld_version = MysqldVersion(settings.mysqld_path)
@@ -271,6 +271,9 @@ class Host:
         probes = [probe for probe in self.controller_probes if cluster in probe.clusters]
         # Every probe is checked, so that their timeouts run concurrently.
         return sum(probe.check_responsiveness(now) for probe in probes) > 0
+
+    def _sum_served_write_rates(self) -> float:
+        return sum(instance.pacing.get_served_write_rate() for instance in self.instances.values())
 
     def _get_assigned_ports(self) -> set[int]:
         return {instance.state_file.current.port for instance in self.instances.values()}

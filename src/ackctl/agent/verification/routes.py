@@ -9,6 +9,7 @@ from aiohttp import web
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.jobs.scheduler import JobScheduler, WorkerJob
+from ackctl.agent.provisioning.disk_pacing import ensure_disk_limiter
 from ackctl.agent.verification.reference import (
     ROWS_PATH,
     Call,
@@ -118,6 +119,7 @@ class RowRoutes:
             if isinstance(call, ListTables):
                 return await hasher.list_tables()
             reader = _ServedReader(await hasher.open_reader(), self._jobs, f"reference {name}", call)
+            reader.job.get_disk_socket = lambda: ensure_disk_limiter(instance)
             self._readers[reader_id] = reader
             reader.job.task.add_done_callback(lambda _: self._readers.pop(reader_id, None))
         elif reader_id not in self._readers:

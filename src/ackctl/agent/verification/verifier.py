@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.agent.jobs.scheduler import JobScheduler, WorkerJob
+from ackctl.agent.provisioning.disk_pacing import ensure_disk_limiter
 from ackctl.agent.replica.received_log import fetch_observation
 from ackctl.agent.resources.allocator import Priority
 from ackctl.agent.timing import Backoff
@@ -132,6 +133,7 @@ class Verifier:
             get_share=lambda: job.grant.core_count / hasher.max_reader_count,
             includes_accounts=order.includes_accounts,
         )
+        job.get_disk_socket = lambda: ensure_disk_limiter(instance)
         with instance.pacing.track_job(job):
             await comparison.run()
 
