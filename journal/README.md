@@ -23,6 +23,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Shared code and separate code](decisions/code-structure.md)
 - [The control plane at 400 and 4,000 clusters](decisions/control-plane-scale.md)
 - [How fast relays can copy](decisions/copy-rate.md)
+- [One stream, with workers over shared memory](decisions/relay-workers.md)
 - [A mass resize on machines that are short of CPU](decisions/cpu-pressure.md)
 - [A lost store created a second, empty cluster](decisions/creation-on-an-unconfirmed-store.md)
 - [Rotating credentials without an outage](decisions/credential-rotation.md)

@@ -22,7 +22,7 @@ from ackctl.relay.pacing import TokenBucket
 from ackctl.relay.page_codec import Method, encode_block
 from ackctl.relay.worker_pool import WorkerPool
 
-MAX_BLOCK_SIZE = 1024**2
+MAX_BLOCK_SIZE = 2 * 1024**2
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
 MAX_BLOCK_SIZE_FACTOR = 4
@@ -32,6 +32,7 @@ LINK_LIMIT_DURATION = 0.25
 SPARE_BLOCK_COUNT = 6
 """Without offers, the source holds this many more blocks than its workers need."""
 DELTA_WINDOW = 48
+MAX_DELTA_WINDOW_SIZE = 48 * 1024**2
 """Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
 MAX_DATA_RATE_FACTOR = 16
 """The donor is read at up to this multiple of the link's limit, so commit latency also bounds its disk."""
@@ -124,7 +125,8 @@ class StreamEncoder:
             block_size = int(max_rate * BLOCK_DURATION * self._block_size_factor)
             block_size = max(PAGE_SIZE, min(block_size, MAX_BLOCK_SIZE))
             job_window = self._workers.get_job_capacity() + SPARE_BLOCK_COUNT
-            window = DELTA_WINDOW if self._offers.is_delta_possible else job_window
+            delta_window = min(DELTA_WINDOW, MAX_DELTA_WINDOW_SIZE // block_size)
+            window = delta_window if self._offers.is_delta_possible else job_window
             # In a delta, reading ahead lowered the rate (journal/decisions/copy-rate.md).
             reads_ahead = not self._offers.is_delta_possible
             data_rate = MAX_DATA_RATE_FACTOR * max_rate

@@ -6,9 +6,10 @@ import weakref
 
 from ackctl.engines.threaded_socket import Buffer
 
-SLOT_SIZE = 1024**2 + 128 * 1024
+SLOT_SIZE = 2 * 1024**2 + 128 * 1024
 """The largest block, or its frame in a message."""
-SLOT_COUNT = 112
+SLOT_COUNT = 80
+"""A member's basis blocks, its queued blocks, and the requests of its workers."""
 MIN_SHARED_SIZE = 64 * 1024
 """A job on a smaller block costs less than its transfer to a worker."""
 

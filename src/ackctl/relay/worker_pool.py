@@ -1,4 +1,7 @@
-"""Runs a relay's CPU-bound jobs in one thread, or in as many worker processes as their load needs."""
+"""Runs a relay's CPU-bound jobs in one thread, or in as many worker processes as their load needs.
+
+See journal/decisions/relay-workers.md.
+"""
 
 import asyncio
 import contextlib
