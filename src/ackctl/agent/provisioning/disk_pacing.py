@@ -6,6 +6,9 @@ from pathlib import Path
 from ackctl.agent.instance.instance import Instance
 from ackctl.engines.disk.messages import DiskCapacity
 
+MIN_COMMIT_RATE = 1.0
+"""An idle cluster commits only its heartbeats."""
+
 
 def ensure_disk_limiter(instance: Instance) -> str:
     """Return the path of the limiter's socket, or "" for no limit. Call at least once a second."""
@@ -13,7 +16,7 @@ def ensure_disk_limiter(instance: Instance) -> str:
     if not instance.pacing.is_paced() or (device_number := _read_device_number(directory)) is None:
         return ""
     if not any(
-        other.pacing.get_served_write_rate()
+        other.pacing.get_served_write_rate() >= MIN_COMMIT_RATE
         and _read_device_number(_get_storage_directory(other)) == device_number
         for other in host.list_instances()
     ):

@@ -54,6 +54,7 @@ class ProcessPacer:
                 if self._process is None:
                     self._marker_path.write_text(str(job.pid))
                     self._process = psutil.Process(job.pid)
+                    self._process.suspend()  # The limiter may still be starting.
                 if not socket_path:
                     self._process.suspend()
                     await asyncio.sleep(DUTY_CYCLE_PERIOD * (1 - job.max_running_share))

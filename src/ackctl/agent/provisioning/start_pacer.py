@@ -17,6 +17,8 @@ from ackctl.protocol.configuration import CloneOrder, Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
 PHASE_POLL_INTERVAL = 0.25
+FIRST_FENCE_DURATION = 10.0
+"""A new replica is fenced until the controller has seen it, and already loads its cache."""
 MIN_START_CPU_SHARE = 1 / 4
 MIN_CHECK_CPU_SHARE = 1 / 16
 CHECK_MARKER_FILE = "check.paced"
@@ -29,7 +31,7 @@ async def pace_first_start(instance: Instance) -> None:
     """Return once the instance has served clients."""
     _resume_process(instance)
     _kill_abandoned_check(instance)
-    progress = CatchUpProgress()
+    progress, fence_deadline = CatchUpProgress(), 0.0
     while (state := instance.state_file.current).configuration.lifecycle is Lifecycle.RUNNING and (
         state.provisioning.phase is not ProvisioningPhase.READY
     ):
@@ -37,12 +39,13 @@ async def pace_first_start(instance: Instance) -> None:
         with contextlib.closing(ProcessPacer(instance, marker_path)) as pacer:
             if _is_starting(instance):
                 await _pace_start(instance, pacer)
+                fence_deadline = time.monotonic() + FIRST_FENCE_DURATION
             elif _is_copying(instance):
                 while _is_copying(instance):
                     process = instance.engine.find_process()
                     await pacer.pace_process(ProcessJob(process.pid, has_permits=True) if process else None)
-            elif _is_catching_up(instance):
-                await _pace_catch_up(instance, pacer, progress)
+            elif _is_catching_up(instance, fence_deadline):
+                await _pace_catch_up(instance, pacer, progress, fence_deadline)
             else:
                 await asyncio.sleep(PHASE_POLL_INTERVAL)
 
@@ -71,8 +74,10 @@ async def _pace_start(instance: Instance, pacer: ProcessPacer) -> None:
             await pacer.pace_process(ProcessJob(process.pid, max_running_share=share) if process else None)
 
 
-async def _pace_catch_up(instance: Instance, pacer: ProcessPacer, progress: CatchUpProgress) -> None:
-    while _is_catching_up(instance):
+async def _pace_catch_up(
+    instance: Instance, pacer: ProcessPacer, progress: CatchUpProgress, fence_deadline: float
+) -> None:
+    while _is_catching_up(instance, fence_deadline):
         progress.add_lag(instance.observation.lag_seconds if instance.observation else None, time.monotonic())
         process, share = instance.engine.find_process(), progress.min_running_share
         await pacer.pace_process(ProcessJob(process.pid, min_running_share=share) if process else None)
@@ -102,15 +107,15 @@ def _is_copying(instance: Instance) -> bool:
     return state.provisioning.phase is ProvisioningPhase.COPYING and not state.configuration.is_final
 
 
-def _is_catching_up(instance: Instance) -> bool:
-    """A failover waits for a fenced replica, and a backup for a held one."""
+def _is_catching_up(instance: Instance, fence_deadline: float) -> bool:
+    """A failover may wait for a replica that is fenced after `fence_deadline`, and a backup for a held one."""
     state = instance.state_file.current
     configuration, role = state.configuration, state.configuration.role
     return (
         state.provisioning.phase is ProvisioningPhase.CATCHING_UP
         and configuration.lifecycle is Lifecycle.RUNNING
         and isinstance(role, ReplicaRole)
-        and role.source is not None
+        and (role.source is not None or time.monotonic() < fence_deadline)
         and not (role.acking or role.serving or configuration.is_held)
     )
 

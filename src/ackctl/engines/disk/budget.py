@@ -9,15 +9,19 @@ from msgspec.structs import astuple
 
 from ackctl.engines.disk.messages import Direction, DiskCapacity, DiskReport, Permit, PermitRequest
 from ackctl.engines.disk.rate_limit import RateLimit
-from ackctl.engines.disk.service_time import ServiceTimeEstimator
+from ackctl.engines.disk.service_time import MIN_CHUNK_SIZE, ServiceTimeEstimator
 from ackctl.engines.disk.stalls import Stall, StallDetector
 
 START_BANDWIDTH = 16e6
 START_IOPS = 1000.0
 MIN_LARGE_REQUEST_SIZE = 20 * 1024
+MIN_STALL_UTILIZATION = 0.25
 WINDOW_DURATION = 1.0
 PERMIT_DURATION = 0.003
 """On a fast device, a permit covers this many seconds of the rate."""
+MAX_CHUNK_DURATION = 0.008
+"""Of the rate. A larger write could take the tokens that the budget leaves in a throttle's slice."""
+MAX_WRITE_SIZE = 1024**2
 CATCH_UP_FACTOR = 1.5
 """Permits are issued at up to this multiple of the rate. The counters show their bytes only later."""
 MAX_WAIT_DURATION = 0.1
@@ -39,6 +43,15 @@ class Sample(NamedTuple):
     """By direction: how long a late probe has waited for the device, or 0."""
 
 
+class Reduction(NamedTuple):
+    """The lists have bytes and requests per second."""
+
+    direction: Direction
+    stall: Stall
+    throughputs: list[float]
+    new_rates: list[float]
+
+
 class DiskBudget:
     def __init__(self, sample: Sample, capacity: DiskCapacity) -> None:
         start_rates = (START_BANDWIDTH, START_IOPS) * 2
@@ -48,6 +61,8 @@ class DiskBudget:
         ]
         self.service_time = ServiceTimeEstimator()
         self.report = DiskReport(capacity=capacity)
+        self.reductions: deque[Reduction] = deque(maxlen=16)
+        """For the log, which removes them."""
         self._detectors = [StallDetector() for _ in Direction]
         self._samples = deque([sample])
         self._sample = self._window_start = sample
@@ -99,7 +114,13 @@ class DiskBudget:
             limits[0].record_delay(now)
         limits[0].record_permit(size)
         self._permitted_at, self._next_permit_at = now, now + max(interval, queue_interval)
-        return Permit(size, estimator.is_queueing * estimator.chunk_size, rate)
+        return Permit(size, self._choose_chunk_size(rate), rate)
+
+    def _choose_chunk_size(self, rate: float) -> int:
+        if self.service_time.is_queueing:
+            return self.service_time.chunk_size
+        size = 1 << int(rate * MAX_CHUNK_DURATION).bit_length() >> 1
+        return 0 if size >= MAX_WRITE_SIZE else max(MIN_CHUNK_SIZE, size)
 
     def should_suspend(self, *, has_permits: bool, is_suspended: bool) -> bool:
         """Decide for a process whose requests the limiter cannot admit one by one."""
@@ -140,7 +161,9 @@ class DiskBudget:
         throughputs = _measure_throughputs(start, end)[2 * direction : 2 * direction + 2]
         pairs = list(zip(self._get_limits(direction), throughputs, strict=True))
         utilization = max(throughput / limit.rate for limit, throughput in pairs)
-        if utilization < 0.25:
+        # No device that serves a database has a limit near the start rates.
+        is_light = throughputs[0] < 2 * START_BANDWIDTH and throughputs[1] < 2 * START_IOPS
+        if utilization < MIN_STALL_UTILIZATION or (is_light and not stall.is_certain):
             return
         is_backed_off = any(limit.rate < 0.95 * limit.stall_rate for limit, _ in pairs)
         if not stall.is_certain and is_backed_off and utilization > 0.8:
@@ -148,11 +171,14 @@ class DiskBudget:
             for limit, _ in pairs:
                 limit.forget_limit()
             return
-        causes = [(limit, value) for limit, value in pairs if value >= 0.8 * limit.peak_throughput] or pairs
-        # Either counter bounds a given mix of requests. The other one grows when the mix changes.
+        # Either counter bounds a given mix of requests, and the other one grows when the mix changes.
+        # The requests beside a stream can be mostly the databases', so only the bytes steer it.
         has_large_requests = throughputs[0] >= MIN_LARGE_REQUEST_SIZE * throughputs[1]
-        limit, throughput = causes[0 if has_large_requests else -1]
+        is_stream = pairs[0][0].get_permitted_rate() > throughputs[0] / 4
+        limit, throughput = pairs[0 if is_stream or has_large_requests else 1]
         limit.record_stall(throughput, stall.duration, self._sample.time)
+        rates = [item.rate for item, _ in pairs]
+        self.reductions.append(Reduction(direction, stall, throughputs, rates))
 
     def _end_window(self) -> None:
         throughputs = _measure_throughputs(self._window_start, self._sample)

@@ -2,7 +2,7 @@
 
 import math
 
-MAX_GROWTH = 0.5
+MAX_GROWTH = 0.35
 """Per second. A throttle with slices of 100 ms then stalls for about 10 ms when the rate passes its limit."""
 MIN_GROWTH = 0.02
 GROWTH_DOUBLING_TIME = 1.5
@@ -18,6 +18,7 @@ HOLD_PER_STALL_SECOND = 300
 MIN_HOLD_DURATION, MAX_UNCONFIRMED_HOLD_DURATION, MAX_HOLD_DURATION = 1.0, 3.0, 30.0
 MAX_HOLD_FACTOR = 64.0
 RECURRENCE_TOLERANCE = 0.12
+BURST_INTERVAL = 0.5
 MIN_SHARE_OF_BURST = 0.4
 """A stall after a burst that exceeds the rate by more than the inverse would also occur without jobs."""
 
@@ -39,13 +40,11 @@ class RateLimit:
         self.is_declared = False
         self.rate = CRUISE_SHARE * capacity or start_rate
         self.balance = 0.0
-        self.peak_throughput = capacity
-        """The highest that the device has sustained since its last stall."""
         self.stall_rate = capacity
         """The estimate of the limit from the last stall."""
         self._hold_until = now + MAX_HOLD_DURATION / 2 if capacity else -math.inf
         self._hold_factor = 1.0
-        self._bound_at = -math.inf
+        self._bound_at = self._stalled_at = -math.inf
         self._usage, self._permits = _RecentRate(), _RecentRate()
 
     def declare_capacity(self, capacity: float) -> None:
@@ -75,9 +74,11 @@ class RateLimit:
         """The counters miss a transfer that the page cache serves."""
         self._permits.add_amount(amount, 0.0)
 
+    def get_permitted_rate(self) -> float:
+        return self._permits.rate
+
     def record_throughput(self, throughput: float) -> None:
         """`throughput` was sustained for a second without a stall."""
-        self.peak_throughput = max(self.peak_throughput, throughput)
         if self.stall_rate and throughput > (1 + RECURRENCE_TOLERANCE) * self.stall_rate:
             self.forget_limit()
         if not self.stall_rate and not self.is_declared:
@@ -89,7 +90,8 @@ class RateLimit:
 
     def record_stall(self, throughput: float, duration: float, now: float) -> None:
         """The device has refused more than `throughput` for `duration` seconds."""
-        if self.rate < MIN_SHARE_OF_BURST * throughput:
+        is_same_burst = throughput > self.rate and now - self._stalled_at < BURST_INTERVAL
+        if is_same_burst or self.rate < MIN_SHARE_OF_BURST * throughput:
             return
         estimate = max(min(throughput, self.rate), self.rate / 4)
         recurs = abs(estimate - self.stall_rate) < RECURRENCE_TOLERANCE * estimate
@@ -99,7 +101,7 @@ class RateLimit:
         max_duration = MAX_HOLD_DURATION if recurs else MAX_UNCONFIRMED_HOLD_DURATION
         hold_duration = HOLD_PER_STALL_SECOND * self._hold_factor * duration
         self._hold_until = now + min(max_duration, max(MIN_HOLD_DURATION, hold_duration))
-        self.stall_rate = self.peak_throughput = estimate
+        self.stall_rate, self._stalled_at = estimate, now
         self.rate = CRUISE_SHARE * estimate
         # The requests that the stall has delayed need the next tokens.
         self.balance = min(self.balance, -self.rate * min(duration, MAX_DEBT_DURATION))

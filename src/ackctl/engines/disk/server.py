@@ -5,11 +5,12 @@ import os
 import select
 import signal
 import socket
+import time
 from collections.abc import Callable
 
 import msgspec
 
-from ackctl.engines.disk.budget import MAX_WAIT_DURATION, DiskBudget
+from ackctl.engines.disk.budget import MAX_WAIT_DURATION, DiskBudget, Reduction
 from ackctl.engines.disk.device import Device
 from ackctl.engines.disk.messages import (
     DUTY_CYCLE_PERIOD,
@@ -20,6 +21,7 @@ from ackctl.engines.disk.messages import (
     PermitRequest,
     ProcessJob,
 )
+from ackctl.engines.disk.service_time import PROBE_INTERVAL
 from ackctl.engines.disk.write_behind import WriteBehind
 
 SAMPLE_INTERVAL = 0.001
@@ -39,6 +41,7 @@ class LimitedProcess:
         self._budget = budget
         self._write_behind = WriteBehind(job.pid, device_number, lambda: budget.service_time.chunk_size)
         self._is_suspended = False
+        self._set_suspended(True)  # The agent has done so too, and expects the limiter to resume it.
         self._suspended_duration = self._checked_at = self._runs_until = 0.0
 
     def apply_budget(self, now: float) -> None:
@@ -103,9 +106,9 @@ class LimiterServer:
 
     def _get_sample_interval(self) -> float:
         is_waiting = self._requests or any(not item.job.has_permits for item in self._processes.values())
-        if is_waiting and self._budget.service_time.is_queueing:
-            return QUEUE_SAMPLE_INTERVAL
-        return SAMPLE_INTERVAL if self._processes or self._is_active(*Direction) else IDLE_SAMPLE_INTERVAL
+        if is_waiting:
+            return QUEUE_SAMPLE_INTERVAL if self._budget.service_time.is_queueing else SAMPLE_INTERVAL
+        return PROBE_INTERVAL / 2 if self._processes or self._is_active(*Direction) else IDLE_SAMPLE_INTERVAL
 
     def _apply_budget(self) -> None:
         budget, capacity = self._budget, self._budget.report.capacity
@@ -123,6 +126,8 @@ class LimiterServer:
                 _send_message(connection, permit)
         if self._processes or self._is_active(*Direction):
             self._device.submit_probes(budget.service_time, now, has_reader=self._is_active(Direction.READ))
+        while budget.reductions:
+            print(_format_reduction(budget.reductions.popleft()), flush=True)
         if budget.report.capacity != capacity:
             self._store_capacity(budget.report.capacity)
 
@@ -154,6 +159,15 @@ class LimiterServer:
         if job:
             with contextlib.suppress(ProcessLookupError):
                 self._processes[connection] = LimitedProcess(job, self._device.number, self._budget)
+
+
+def _format_reduction(reduction: Reduction) -> str:
+    direction, stall, (byte_rate, request_rate), (new_byte_rate, new_request_rate) = reduction
+    return (
+        f"{time.strftime('%FT%TZ', time.gmtime())} {direction.name.lower()} stall of {stall.duration:.3f}s "
+        f"in the {'kernel' if stall.is_certain else 'device'} at {byte_rate / 1e6:.0f} MB/s and "
+        f"{request_rate:.0f} IOPS; budget {new_byte_rate / 1e6:.0f} MB/s and {new_request_rate:.0f} IOPS"
+    )
 
 
 def _send_message(connection: socket.socket, message: msgspec.Struct) -> None:

@@ -1,0 +1,123 @@
+"""A `DiskBudget` keeps commit latency flat on models of disks, and uses their spare capacity."""
+
+import pytest
+
+from ackctl.engines.disk.messages import DiskCapacity
+from tests.disk.disk_model import MB, PAGE_SIZE, Simulation
+
+WINDOW = 5
+COMMIT_IOPS = 800
+DISKS = {
+    "throttle": {"throttle_bandwidth": 100 * MB},
+    "queue": {"bandwidth": 100 * MB},
+    "iops": {"throttle_iops": 8000},
+}
+MIN_RATES = {
+    "throttle": 0.75 * (100 * MB - COMMIT_IOPS * 4096),
+    "queue": 25 * MB,
+    "iops": 0.75 * (8000 - COMMIT_IOPS) * PAGE_SIZE,
+}
+
+
+def measure_baseline(simulation):
+    simulation.run_for(WINDOW)
+    return simulation.measure_p99(WINDOW)
+
+
+def measure_worst_window(simulation, window_count):
+    p99s = []
+    for _ in range(window_count):
+        simulation.run_for(WINDOW)
+        p99s.append(simulation.measure_p99(WINDOW))
+    return max(p99s)
+
+
+@pytest.mark.parametrize("disk", DISKS)
+def test_unlimited_copy_slows_commits(disk):
+    simulation = Simulation(**DISKS[disk])
+    baseline = measure_baseline(simulation)
+    simulation.add_copy(is_limited=False)
+    assert measure_worst_window(simulation, 1) > 5 * baseline
+
+
+@pytest.mark.parametrize("job", ["add_copy", "add_recovery"])
+@pytest.mark.parametrize("disk", DISKS)
+def test_job_uses_the_spare_capacity_without_slowing_commits(disk, job):
+    simulation = Simulation(**DISKS[disk])
+    baseline = measure_baseline(simulation)
+    getattr(simulation, job)()
+    assert measure_worst_window(simulation, 5) < 2 * baseline
+    assert simulation.measure_p99(5 * WINDOW) < 1.25 * baseline
+    assert simulation.measure_job_rate(3 * WINDOW) > MIN_RATES[disk]
+
+
+def test_limit_is_reported_only_when_it_recurs():
+    simulation = Simulation(**DISKS["throttle"])
+    simulation.add_copy()
+    while not simulation.budget.reductions:
+        simulation.run_for(0.1)
+    simulation.run_for(1)
+    assert simulation.budget.report.capacity == DiskCapacity()
+    simulation.run_for(25)
+    assert simulation.budget.report.capacity.write_bandwidth == pytest.approx(100 * MB, rel=0.1)
+
+
+@pytest.mark.parametrize("is_declared", [True, False], ids=["declared", "stored"])
+def test_known_capacity_needs_no_ramp_and_no_stall(is_declared):
+    capacity = DiskCapacity(write_bandwidth=100 * MB)
+    simulation = Simulation(**DISKS["throttle"], capacity=None if is_declared else capacity)
+    if is_declared:
+        simulation.budget.declare_capacity(capacity)
+    simulation.add_copy()
+    simulation.run_for(10)
+    assert simulation.measure_job_rate(8) > MIN_RATES["throttle"]
+    assert not simulation.budget.reductions
+
+
+def test_budget_follows_a_halved_and_a_doubled_capacity():
+    simulation = Simulation(**DISKS["throttle"])
+    baseline = measure_baseline(simulation)
+    simulation.add_copy()
+    simulation.run_for(20)
+    simulation.throttle_bandwidth = 50 * MB
+    simulation.run_for(1)
+    assert measure_worst_window(simulation, 4) < 2 * baseline
+    simulation.throttle_bandwidth = 100 * MB
+    assert measure_worst_window(simulation, 10) < 2 * baseline
+    assert simulation.measure_job_rate(10) > MIN_RATES["throttle"]
+
+
+def test_jobs_share_one_budget():
+    simulation = Simulation(**DISKS["throttle"])
+    baseline = measure_baseline(simulation)
+    simulation.add_copy("first")
+    simulation.add_copy("second")
+    assert measure_worst_window(simulation, 4) < 2 * baseline
+    rates = [simulation.measure_job_rate(10, name) for name in ("first", "second")]
+    assert min(rates) > 0.45 * MIN_RATES["throttle"]
+
+
+def test_fast_disk_is_neither_split_nor_limited():
+    simulation = Simulation()
+    simulation.add_copy()
+    simulation.run_for(16)
+    assert not simulation.budget.service_time.is_queueing
+    assert simulation.measure_job_rate(1) > 1000 * MB
+
+
+@pytest.mark.parametrize(("disk", "expected_rate"), [({}, 800 * MB), (DISKS["throttle"], 48 * MB)])
+def test_pauses_from_another_cause_set_no_low_limit(disk, expected_rate):
+    simulation = Simulation(**disk)
+    simulation.add_noise(mean_interval=0.3, duration=0.01)
+    simulation.add_copy()
+    simulation.run_for(25)
+    assert simulation.measure_job_rate(10) > expected_rate
+
+
+def test_copy_leaves_room_for_the_bursts_of_a_page_cleaner():
+    simulation = Simulation(**DISKS["throttle"])
+    simulation.add_page_cleaner(page_count=300)
+    baseline = measure_baseline(simulation)
+    simulation.add_copy()
+    assert measure_worst_window(simulation, 8) < 2 * baseline
+    assert simulation.measure_job_rate(30) > 30 * MB

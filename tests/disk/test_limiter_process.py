@@ -1,0 +1,177 @@
+"""The limiter's process under an agent, on a device whose counters the test writes."""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from ackctl.agent.provisioning import disk_pacing
+from ackctl.agent.provisioning.process_pacer import PROGRESS_INTERVAL, CatchUpProgress
+from ackctl.agent.resources import disk_limiters
+from ackctl.engines.disk import write_behind
+from ackctl.engines.disk.client import DiskClient, LimiterConnection
+from ackctl.engines.disk.messages import MIN_RUNNING_SHARE, Direction, DiskCapacity, DiskReport, ProcessJob
+from ackctl.protocol.observation import InstanceState
+from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT, AgentHarness
+
+LIMITER_SCRIPT = """
+import pathlib, runpy, sys
+from ackctl.engines.disk import device
+device.get_counters_path = lambda _, path=pathlib.Path(sys.argv.pop(1)): path
+runpy.run_module("ackctl.engines.disk", run_name="__main__")
+"""
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while not (result := predicate()):
+            await asyncio.sleep(0.002)
+    return result
+
+
+def list_limiters(counters_path):
+    limiters = []
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.Error):
+            limiters += [child] if str(counters_path) in child.cmdline() else []
+    return limiters
+
+
+@pytest.fixture
+async def counters_path(tmp_path, monkeypatch):
+    """The device writes a gigabyte every 10 ms, so the budget is always exceeded."""
+    path = tmp_path / "stat"
+    monkeypatch.setattr(disk_limiters, "get_counters_path", lambda _: path)
+    monkeypatch.setattr(disk_limiters, "LIMITER_COMMAND", (sys.executable, "-c", LIMITER_SCRIPT, path))
+
+    async def write_counters(file):
+        while True:
+            os.pwrite(file.fileno(), b"0 0 0 0 0 0 %20d 0 5 0 0\n" % (time.monotonic() * 2e8), 0)
+            await asyncio.sleep(0.01)
+
+    with path.open("wb") as file:
+        task = asyncio.create_task(write_counters(file))
+        await asyncio.sleep(0)
+        yield path
+        task.cancel()
+    for limiter in list_limiters(path):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            limiter.kill()
+
+
+@pytest.fixture
+async def ensure_limiter(tmp_path, counters_path):
+    with contextlib.closing(disk_limiters.DiskLimiters(tmp_path)) as limiters:
+        yield lambda: limiters.ensure_limiter(tmp_path, DiskCapacity()).socket_path
+
+
+@pytest.fixture
+async def agent(tmp_path, counters_path):
+    harness = AgentHarness(tmp_path, heartbeat_interval=3600.0)
+    await harness.start_agent()
+    yield harness
+    await harness.close()
+
+
+async def send_until_answered(connection, message, ensure_limiter):
+    async with asyncio.timeout(WAIT_TIMEOUT):
+        while ensure_limiter() and not await connection.exchange_message(message, DiskReport):
+            await asyncio.sleep(0.01)
+
+
+async def test_end_of_the_connection_resumes_the_process(ensure_limiter):
+    with psutil.Popen(["sleep", "600"]) as process:
+        try:
+            connection = LimiterConnection(ensure_limiter())
+            await send_until_answered(
+                connection, ProcessJob(process.pid, min_running_share=1e-9), ensure_limiter
+            )
+            await wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+            connection.close()
+            await wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
+        finally:
+            process.kill()
+
+
+async def test_job_progresses_on_a_saturated_device_and_without_a_limiter(ensure_limiter, counters_path):
+    with contextlib.closing(DiskClient(Direction.WRITE)) as client:
+        client.socket_path = ensure_limiter()
+        async with asyncio.timeout(WAIT_TIMEOUT):
+            for _ in range(3):
+                await client.acquire(4096)
+            (limiter,) = await wait_until(lambda: list_limiters(counters_path))
+            limiter.kill()
+            await client.acquire(4096)
+        await wait_until(lambda: ensure_limiter() and set(list_limiters(counters_path)) - {limiter})
+
+
+async def test_limiter_exits_without_jobs(ensure_limiter, counters_path, monkeypatch):
+    ensure_limiter()
+    await wait_until(lambda: list_limiters(counters_path))
+    monkeypatch.setattr(disk_limiters, "USAGE_TIMEOUT", 0)
+    await wait_until(lambda: not list_limiters(counters_path))
+
+
+async def test_file_system_without_counters_has_no_limiter(tmp_path, counters_path):
+    counters_path.unlink()
+    assert disk_limiters.DiskLimiters(tmp_path).ensure_limiter(tmp_path, DiskCapacity()) is None
+
+
+async def test_limiter_runs_only_beside_commits(agent):
+    await agent.create_cluster(REPLICA)
+    primary = agent.host.instances[PRIMARY]
+
+    def ensure_at_rate(apply_rate):
+        for instance in agent.host.instances.values():
+            instance.observation = replace(instance.observation, apply_rate=apply_rate)
+        return disk_pacing.ensure_disk_limiter(primary)
+
+    assert not ensure_at_rate(0.0)
+    assert ensure_at_rate(100.0)
+    primary.pacing.is_paced = lambda: False
+    assert not ensure_at_rate(100.0)
+
+
+async def test_recovery_is_suspended_and_outlives_its_limiter(agent, counters_path, monkeypatch):
+    await agent.bootstrap_primary()
+    monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", 0)
+    agent.engine_settings = replace(agent.engine_settings, recovery_time=5.0)
+    await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order())
+    await agent.wait_for_state(REPLICA, InstanceState.DOWN)
+    process = await wait_until(agent.host.instances[REPLICA].engine.find_process)
+    await wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+
+    monkeypatch.setattr(disk_limiters, "LIMITER_COMMAND", ("true",))
+    for limiter in list_limiters(counters_path):
+        limiter.kill()
+
+    await agent.wait_for_state(REPLICA, InstanceState.RUNNING)
+
+
+async def test_write_behind_covers_only_files_that_are_open_for_writing(tmp_path, monkeypatch):
+    inodes = set()
+    monkeypatch.setattr(write_behind, "_sync_file_range", lambda file, *_: inodes.add(os.fstat(file).st_ino))
+    (tmp_path / "input").touch()
+    script = "exec <input >log 2>/dev/null; while :; do echo x; sleep 0.01; done"
+    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path, stdout=subprocess.DEVNULL) as process:
+        writer = write_behind.WriteBehind(process.pid, tmp_path.stat().st_dev, lambda: 1)
+        try:
+            await wait_until(lambda: inodes)
+        finally:
+            writer.stop()
+            process.kill()
+    assert inodes == {(tmp_path / "log").stat().st_ino}
+
+
+@pytest.mark.parametrize(("lags", "expected_factor"), [([50, 40, 30], 1), ([50, 55, 60], 4), ([1, 1, 1], 1)])
+def test_catch_up_gets_more_time_only_while_its_backlog_does_not_shrink(lags, expected_factor):
+    progress = CatchUpProgress()
+    for index, lag in enumerate(lags):
+        progress.add_lag(lag, index * PROGRESS_INTERVAL)
+    assert progress.min_running_share == expected_factor * MIN_RUNNING_SHARE
