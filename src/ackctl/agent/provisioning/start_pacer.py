@@ -108,7 +108,7 @@ def _is_copying(instance: Instance) -> bool:
 
 
 def _is_catching_up(instance: Instance, fence_deadline: float) -> bool:
-    """A failover may wait for a replica that is fenced after `fence_deadline`, and a backup for a held one."""
+    """A failover may wait for a replica fenced after `fence_deadline`, and a backup for a held one."""
     state = instance.state_file.current
     configuration, role = state.configuration, state.configuration.role
     return (

@@ -12,6 +12,8 @@ from time import monotonic
 POLL_INTERVAL = 0.003
 MIN_SCAN_INTERVAL = 0.02
 MAX_SCAN_SHARE = 0.02
+MAX_FILE_COUNT = 64
+"""A server opens its logs first. Without direct I/O, it can have thousands of other buffered files."""
 _SYNC_FILE_RANGE_WRITE = 2
 """A flag that waits would also consume a write error, which a later fsync of the process must report."""
 
@@ -57,18 +59,19 @@ class WriteBehind:
         self._descriptors = descriptors
 
     def _open_files(self) -> dict[tuple[str, int], int | None]:
-        descriptors = {}
-        for entry in os.scandir(self._directory / "fd"):
+        descriptors, open_count = {}, 0
+        for entry in list(os.scandir(self._directory / "fd")):
             with contextlib.suppress(OSError):
                 status = entry.stat()
                 if stat.S_ISREG(status.st_mode) and status.st_dev == self._device_number:
-                    key = entry.name, status.st_ino
-                    descriptors[key] = (
-                        self._descriptors[key] if key in self._descriptors else self._open(entry)
-                    )
+                    if (key := (entry.name, status.st_ino)) in self._descriptors:
+                        descriptors[key] = self._descriptors[key]
+                    elif open_count < MAX_FILE_COUNT:
+                        descriptors[key] = self._open_if_buffered(entry)
+                    open_count += descriptors.get(key) is not None
         return descriptors
 
-    def _open(self, entry: os.DirEntry[str]) -> int | None:
+    def _open_if_buffered(self, entry: os.DirEntry[str]) -> int | None:
         flags = int((self._directory / "fdinfo" / entry.name).read_bytes().split()[3], 8)
         is_buffered = flags & os.O_ACCMODE != os.O_RDONLY and not flags & os.O_DIRECT
         return os.open(entry.path, os.O_RDONLY | os.O_NONBLOCK) if is_buffered else None
