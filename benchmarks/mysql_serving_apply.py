@@ -26,6 +26,7 @@ from ackctl.engines.mysql.replica.thread_scheduling import schedule_threads
 from ackctl.engines.mysql.server import guard_command
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.protocol.gtid import GtidSet
+from benchmarks import mysql_read_ahead
 from benchmarks.deployment import CLUSTER
 from benchmarks.engine_cluster import Member
 from benchmarks.mysql_apply import WORKLOADS, create_member, execute_as_root, prepare_backlog
@@ -41,6 +42,7 @@ class Variant:
     policy: int = os.SCHED_BATCH
     is_gtid_only: bool = False
     is_guarded: bool = True
+    reads_ahead: bool = False
 
 
 class Turn(NamedTuple):
@@ -57,6 +59,7 @@ VARIANTS = {
     "default_policy": Variant(policy=os.SCHED_OTHER),
     "real_time": Variant(policy=os.SCHED_RR),
     "gtid_only": Variant(is_gtid_only=True),
+    "read_ahead": Variant(reads_ahead=True),
     "unguarded": Variant(is_guarded=False),
 }
 
@@ -166,6 +169,8 @@ async def compare_variants(directory: Path, options: argparse.Namespace) -> bool
             await start_replica(primary, replica, VARIANTS[name])
         for name, replica in replicas.items():
             await start_applier(replica, VARIANTS[name])
+            if VARIANTS[name].reads_ahead:
+                stack.callback((await mysql_read_ahead.start_worker(replica.context)).kill)
             await measure_turn(replica, final_count)
         names, has_backlog = list(replicas), True
         while has_backlog:

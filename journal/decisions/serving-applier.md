@@ -58,3 +58,18 @@ It requires `REQUIRE_ROW_FORMAT`, and `superuser.cnf` can still log a statement 
 The only repair that keeps the relay log sets an explicit position, which excludes `SOURCE_AUTO_POSITION`, so the receivers must stay stopped until the backlog is applied.
 At a peak, one statement would thus stall writes for as long as the lag. Switching it on deletes the relay log, which needs an empty backlog, and the repairs of
 partial XA transactions and of skipped files read the applier's position, which it no longer stores. The variant stays in the benchmark.
+
+## Reading ahead for cold data
+
+`benchmarks/mysql_read_ahead.py` follows the relay log a few batches of 64 KiB ahead of the applier, and reads the index pages with the batches' own prefetcher.
+I had expected twice the rate. It gained nothing that the turns could show, so the product does not run it. The workload was payments, with a buffer pool of a third to a fifth of the data.
+
+| Keys | Disk | Without | Ratio |
+|---|---|---|---|
+| Uniform | The shared one | 760/s | 0.89 (0.80 to 1.08) |
+| Skewed | The same, without doublewrite | 850/s | 1.08 (0.79 to 1.52) |
+| Skewed | The same, also without fsyncs | 3,500/s | 0.60 (0.50 to 2.26), in 11 turns |
+| Skewed | An emulated one with 1 ms for each request | 500/s | 1.09 (0.55 to 1.92) |
+
+In the third run the server wrote 71,000 pages and read 55,000, and the prefetch added 1% to the reads. My reading is that 64 workers already read in parallel, unlike a batch's one session,
+and that a pool of 48 to 96 MB is limited by flushing. I did not confirm that the pages arrived before the workers. A pool of production size may differ.
