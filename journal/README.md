@@ -28,6 +28,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A lost store created a second, empty cluster](decisions/creation-on-an-unconfirmed-store.md)
 - [Rotating credentials without an outage](decisions/credential-rotation.md)
 - [A damaged relay log](decisions/damaged-relay-log.md)
+- [One limiter for each disk](decisions/disk-limiter.md)
 - [Disk space](decisions/disk-space.md)
 - [Dry runs](decisions/dry-run.md)
 - [Earlier measurements](decisions/earlier-measurements.md)

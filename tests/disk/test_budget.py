@@ -2,6 +2,7 @@
 
 import pytest
 
+from ackctl.engines.disk.budget import DiskBudget, Sample
 from ackctl.engines.disk.messages import DiskCapacity
 from tests.disk.disk_model import MB, PAGE_SIZE, Simulation
 
@@ -121,3 +122,12 @@ def test_copy_leaves_room_for_the_bursts_of_a_page_cleaner():
     simulation.add_copy()
     assert measure_worst_window(simulation, 8) < 2 * baseline
     assert simulation.measure_job_rate(30) > 30 * MB
+
+
+@pytest.mark.parametrize(("stall_count", "is_reduced"), [(1, False), (2, True)])
+def test_wait_on_an_idle_device_far_below_the_budget_counts_only_if_it_recurs(stall_count, is_reduced):
+    budget = DiskBudget(Sample(0.0, (0, 0, 0, 0), 0), DiskCapacity(write_bandwidth=100 * MB))
+    for milliseconds in range(1, 200 + 100 * stall_count):
+        age = max(0, milliseconds % 100 - 80) / 1000 if 100 < milliseconds < 100 + 100 * stall_count else 0.0
+        budget.add_sample(Sample(milliseconds / 1000, (0, 0, 30_000 * milliseconds, 0), 0, (0.0, age)))
+    assert bool(budget.reductions) == is_reduced

@@ -10,12 +10,13 @@ from msgspec.structs import astuple
 from ackctl.engines.disk.messages import Direction, DiskCapacity, DiskReport, Permit, PermitRequest
 from ackctl.engines.disk.rate_limit import RateLimit
 from ackctl.engines.disk.service_time import MIN_CHUNK_SIZE, ServiceTimeEstimator
-from ackctl.engines.disk.stalls import Stall, StallDetector
+from ackctl.engines.disk.stalls import RECURRENCE_WINDOW, THROTTLE_PERIOD, Stall, StallDetector
 
 START_BANDWIDTH = 16e6
 START_IOPS = 1000.0
 MIN_LARGE_REQUEST_SIZE = 20 * 1024
 MIN_STALL_UTILIZATION = 0.25
+MIN_EXPECTED_SHARE = 0.85
 WINDOW_DURATION = 1.0
 PERMIT_DURATION = 0.003
 """On a fast device, a permit covers this many seconds of the rate."""
@@ -64,6 +65,7 @@ class DiskBudget:
         self.reductions: deque[Reduction] = deque(maxlen=16)
         """For the log, which removes them."""
         self._detectors = [StallDetector() for _ in Direction]
+        self._throttled_at = [-math.inf for _ in Direction]
         self._samples = deque([sample])
         self._sample = self._window_start = sample
         self._has_stall = self._is_delaying = False
@@ -171,11 +173,22 @@ class DiskBudget:
             for limit, _ in pairs:
                 limit.forget_limit()
             return
+        self._reduce_rate(direction, stall, throughputs)
+
+    def _reduce_rate(self, direction: Direction, stall: Stall, throughputs: list[float]) -> None:
+        pairs = list(zip(self._get_limits(direction), throughputs, strict=True))
         # Either counter bounds a given mix of requests, and the other one grows when the mix changes.
         # The requests beside a stream can be mostly the databases', so only the bytes steer it.
         has_large_requests = throughputs[0] >= MIN_LARGE_REQUEST_SIZE * throughputs[1]
         is_stream = pairs[0][0].get_permitted_rate() > throughputs[0] / 4
         limit, throughput = pairs[0 if is_stream or has_large_requests else 1]
+        if stall.is_certain:
+            recurs = stall.ended_at - self._throttled_at[direction] < RECURRENCE_WINDOW
+            self._throttled_at[direction] = stall.ended_at
+            # The probe also waits on an idle device for a journal thread that lacks a CPU.
+            expected_throughput = limit.rate * (1 - stall.duration / THROTTLE_PERIOD)
+            if not recurs and throughput < MIN_EXPECTED_SHARE * expected_throughput:
+                return
         limit.record_stall(throughput, stall.duration, self._sample.time)
         rates = [item.rate for item, _ in pairs]
         self.reductions.append(Reduction(direction, stall, throughputs, rates))

@@ -18,7 +18,7 @@ class Stall(NamedTuple):
     ended_at: float
     duration: float
     is_certain: bool
-    """The kernel withheld the probe from an idle device, which only a throttle does."""
+    """The kernel withheld the probe from an idle device, as its throttle does."""
 
 
 class StallDetector:
