@@ -20,7 +20,7 @@ decrypted pages, over the cap. With this version's link bytes, the cap alone nee
 | Admission | 226.7, 233.8 | 0.2 | | | | |
 
 With two recipients, the first is the median. The last one's 7 s are all in the warm-up; its host had no more other work than the first's.
-The primary's host used 1.0 of 7 cores throughout, and the donor's 1.7 in the copy.
+The primary's host used 1.0 of 8 cores throughout, and the donor's 1.7 in the copy.
 
 | Commits of | p50 before, during, ms | p99 before, during, ms | Ratio | Worst 5 s | Longest stall, ms | Failed |
 |---|---|---|---|---|---|---|
@@ -38,3 +38,22 @@ In the case `throttle-recipient`, the recipients' disks take 100 MB/s and the ca
 - The copy took 210 s and used 29% of the spare bandwidth, so the recipients mostly waited for the pacing.
 - The neighbor's p99 was still 30 to 360 ms in most seconds, against about 6 ms in the first 24 s of the baseline. Its longest commit took 2.8 s.
 - The reported ratio of 0.59 is false. The neighbor stalled for up to 1 s in the baseline's last 4 s, without any clone, which made that p99 652 ms.
+
+## The peak rate
+
+`single-row-lag --set data_size=200 io_capacity=200` offered 20,000 inserts/s on 256 connections for 55 s, on an otherwise idle machine.
+Each host had its own cores. The versions alternated, and the first pair had 3 to 5 cores of steal.
+
+| Version | A replica applies after the load, /s | Lag at the end of the load, s | Writes that timed out |
+|---|---|---|---|
+| 0.5.0 | 8,303, 10,538, 10,967 | 25, 22, 21 | 250,958, 78,848, 4,790 |
+| 55fa3329 | 8,318, 7,934, 8,064 | 25, 24, 24 | 156,248, 15,845, 3,339 |
+
+The primary did not sustain the load, although it used only 6.3 cores. A replica used 4.7. Neither is short of CPU, so both wait.
+The changes between the versions, which include the guard's check of each log sync, had cost a quarter of the apply rate.
+
+## The fleet
+
+`python -m benchmarks.fleet.resize --grow-all --omit-faults --hot-rate 2000 --other-rate 1000 --baseline-duration 10` grows 400 simulator clusters on 32 idle cores.
+The clone budget allows that in 100 s. No run ended within 600 s, set-up included: three of 0.5.0 and two of f070d672, each with about 19 cores busy.
+The timeout discarded their output, so they show no phase. With 6 clusters on a busy machine, clones of 10 s took 51 s, under pacing by a latency that had other causes.

@@ -12,7 +12,7 @@ from ackctl.engines.mysql.accounts.administrator import KEY_PRIVILEGES
 from ackctl.engines.mysql.accounts.privileges import BYPASS_PRIVILEGES, GRANT_TABLE_ACCESS
 from ackctl.engines.mysql.checks.dependent_tables import describe_dependent_tables
 from ackctl.engines.mysql.checks.effective_settings import select_visible_values
-from ackctl.engines.mysql.connection.credentials import SUPERUSER
+from ackctl.engines.mysql.connection.credentials import ROOT_USER, SUPERUSER
 from ackctl.engines.mysql.takeover import options
 from ackctl.engines.mysql.takeover.messages import ServerFacts
 from ackctl.engines.mysql.takeover.options import has_own_certificate
@@ -168,7 +168,9 @@ def _check_accounts(
     # The operator has named the login. ackctl replaces the password of a released cluster's superuser.
     confirmed_names = {str(facts.login), f"{SUPERUSER}@localhost", *admin_accounts}
     for entry in facts.accounts:
-        if facts.has_keyring_file and (key_privileges := sorted(entry.privileges & KEY_PRIVILEGES)):
+        # The agent revokes these from root while a keyring is shared.
+        key_privileges = sorted(entry.privileges & KEY_PRIVILEGES)
+        if facts.has_keyring_file and key_privileges and str(entry.account) != f"{ROOT_USER}@localhost":
             message = (
                 f"{entry.account} has {', '.join(key_privileges)}, and a rotation can lose a key if servers "
                 "share the keyring file; rotate none before `ackctl restart`"
