@@ -15,7 +15,7 @@ One process for each device, `ackctl.engines.disk`, which the agent starts while
 | A process of its own | In a relay or an agent, a wait for the GIL (5 ms) looks like a stall. One limiter in each job would learn each limit several times. |
 | It sends its own direct request of 4 KiB every 6 ms, and counts only the time in state `D` | A job's own stalls exist only for the copy, only while it runs, and include waits for a CPU. |
 | Four token buckets (bytes and requests, each way), charged from `/sys/dev/block` | In the prototype, a cap on the job alone gave 3 to 8 beside a database that flushes in bursts. |
-| A stall of an idle device counts at once as the kernel's throttle, if the budget was in use. Others count when three recur in 0.35 s. A limit is stored when a second stall matches it. | One rule for both either ignores a throttle for three slices, or follows noise. |
+| A stall of an idle device counts at once as the kernel's throttle, if the budget was probing. Others count when three recur in 0.35 s. A limit is stored when a second stall matches it. | One rule for both either ignores a throttle for three slices, or follows noise. |
 | Relays ask for permits over a socket | A shared file would need polling, and would not show the limiter's death. |
 | Recovery, catch-up and cache load are suspended with `SIGSTOP`, decided every millisecond | MySQL has no limit for them, and cgroups need root. |
 | `sync_file_range` without waiting | A waiting call consumes the write error that a later `fsync` of the server must report. |
@@ -40,6 +40,8 @@ One process for each device, `ackctl.engines.disk`, which the agent starts while
 |---|---|---|---|
 | Throttle, 100 MB/s | 2.4, 2.4 | 2.7 | 80 |
 | 8,000 IOPS of 16 KiB | 2.5, 2.7 | **6.5** | 96 |
+| Throttle, halved to 50 MB/s, in a noisier minute | 10.8, 17.7 | 26.7 | 36, after one stall of 48 ms |
+| Queue, 100 MB/s, in that minute | 14.1, **46.1** | **68.1** | 12 to 20 |
 | Unlimited | Not comparable: the cores were saturated | | 1,400 |
 
 The 6.5 ms were the first stall, of 26 ms, at a growth of 50%/s. The growth is now 35%/s. The limiter used 0.14 cores.
@@ -54,10 +56,11 @@ Its stall log found the last four items below.
 - Starved loop workers looked like a device's limit at 11 MB/s. Such stalls are now ignored below twice the start rates.
 - A write of 1 MiB is a quarter of a slice at 40 MB/s. Chunks are now at most 8 ms of the rate on any disk.
 - The first second of a start, and the cache load of a replica that was still fenced, escaped the limiter, with stalls of 50 to 70 ms.
-- A probe also waits on an idle device when the journal's thread lacks a CPU, probably for the update of its file's time. That cut a queueing disk's budget from 37 to 8 MB/s. A single such wait now counts only near the budget.
+- A probe also waits on an idle device when the journal's thread lacks a CPU, probably for the update of its file's time. That cut a queueing disk's budget from 37 to 8 MB/s. Further ones then confirmed that limit, and the small copy took 105 s. A single such wait now counts only when the rate probes for a higher limit, or after a burst.
 
 ## Open
 
+- The queueing disk has no clean measurement. Its FUSE server and the loop workers lacked CPU. Even the model gives 33% of it, against a target of 40%; `MAX_QUEUE_SHARE` sets that.
 - A donor's read is always 1 MiB, so on a queueing disk a commit can wait for one. The limiter only spaces them.
 - A suspension cannot recall the requests that a process has submitted.
 - No real cloud volume was measured. Its throttle is in the device, so it needs three stalls.

@@ -124,10 +124,11 @@ def test_copy_leaves_room_for_the_bursts_of_a_page_cleaner():
     assert simulation.measure_job_rate(30) > 30 * MB
 
 
+@pytest.mark.parametrize("rate", [40 * MB, 85 * MB])
 @pytest.mark.parametrize(("stall_count", "is_reduced"), [(1, False), (2, True)])
-def test_wait_on_an_idle_device_far_below_the_budget_counts_only_if_it_recurs(stall_count, is_reduced):
+def test_wait_on_an_idle_device_below_its_limit_counts_only_if_it_recurs(stall_count, is_reduced, rate):
     budget = DiskBudget(Sample(0.0, (0, 0, 0, 0), 0), DiskCapacity(write_bandwidth=100 * MB))
     for milliseconds in range(1, 200 + 100 * stall_count):
         age = max(0, milliseconds % 100 - 80) / 1000 if 100 < milliseconds < 100 + 100 * stall_count else 0.0
-        budget.add_sample(Sample(milliseconds / 1000, (0, 0, 30_000 * milliseconds, 0), 0, (0.0, age)))
+        budget.add_sample(Sample(milliseconds / 1000, (0, 0, rate * milliseconds // 1000, 0), 0, (0.0, age)))
     assert bool(budget.reductions) == is_reduced

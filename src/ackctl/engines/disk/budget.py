@@ -14,8 +14,9 @@ from ackctl.engines.disk.stalls import RECURRENCE_WINDOW, THROTTLE_PERIOD, Stall
 
 START_BANDWIDTH = 16e6
 START_IOPS = 1000.0
+"""Below twice the start rates, only a throttle that stalls consecutive slices counts as a limit."""
 MIN_LARGE_REQUEST_SIZE = 20 * 1024
-MIN_STALL_UTILIZATION = 0.25
+MIN_STALL_UTILIZATION, MIN_BURST_UTILIZATION = 0.1, 1.1
 MIN_EXPECTED_SHARE = 0.85
 WINDOW_DURATION = 1.0
 PERMIT_DURATION = 0.003
@@ -160,38 +161,31 @@ class DiskBudget:
         start, end = self._find_sample(stall.started_at), self._find_sample(stall.ended_at)
         if end.time <= start.time:
             return
+        limits = self._get_limits(direction)
         throughputs = _measure_throughputs(start, end)[2 * direction : 2 * direction + 2]
-        pairs = list(zip(self._get_limits(direction), throughputs, strict=True))
-        utilization = max(throughput / limit.rate for limit, throughput in pairs)
-        # No device that serves a database has a limit near the start rates.
-        is_light = throughputs[0] < 2 * START_BANDWIDTH and throughputs[1] < 2 * START_IOPS
-        if utilization < MIN_STALL_UTILIZATION or (is_light and not stall.is_certain):
-            return
-        is_backed_off = any(limit.rate < 0.95 * limit.stall_rate for limit, _ in pairs)
-        if not stall.is_certain and is_backed_off and utilization > 0.8:
-            self._detectors[direction].record_noise(stall)
-            for limit, _ in pairs:
-                limit.forget_limit()
-            return
-        self._reduce_rate(direction, stall, throughputs)
-
-    def _reduce_rate(self, direction: Direction, stall: Stall, throughputs: list[float]) -> None:
-        pairs = list(zip(self._get_limits(direction), throughputs, strict=True))
         # Either counter bounds a given mix of requests, and the other one grows when the mix changes.
         # The requests beside a stream can be mostly the databases', so only the bytes steer it.
-        has_large_requests = throughputs[0] >= MIN_LARGE_REQUEST_SIZE * throughputs[1]
-        is_stream = pairs[0][0].get_permitted_rate() > throughputs[0] / 4
-        limit, throughput = pairs[0 if is_stream or has_large_requests else 1]
+        is_stream = limits[0].get_permitted_rate() > throughputs[0] / 4
+        index = 0 if is_stream or throughputs[0] >= MIN_LARGE_REQUEST_SIZE * throughputs[1] else 1
+        limit, throughput = limits[index], throughputs[index]
+        is_light = throughputs[0] < 2 * START_BANDWIDTH and throughputs[1] < 2 * START_IOPS
+        utilization, is_backed_off = throughput / limit.rate, limit.rate < 0.95 * limit.stall_rate
         if stall.is_certain:
             recurs = stall.ended_at - self._throttled_at[direction] < RECURRENCE_WINDOW
             self._throttled_at[direction] = stall.ended_at
-            # The probe also waits on an idle device for a journal thread that lacks a CPU.
-            expected_throughput = limit.rate * (1 - stall.duration / THROTTLE_PERIOD)
-            if not recurs and throughput < MIN_EXPECTED_SHARE * expected_throughput:
-                return
-        limit.record_stall(throughput, stall.duration, self._sample.time)
-        rates = [item.rate for item, _ in pairs]
-        self.reductions.append(Reduction(direction, stall, throughputs, rates))
+            # A probe also waits on an idle device for a starved kernel thread, but not in each slice.
+            is_at_budget = utilization >= MIN_EXPECTED_SHARE * (1 - stall.duration / THROTTLE_PERIOD)
+            is_expected = utilization > MIN_BURST_UTILIZATION or (is_at_budget and not is_backed_off)
+            is_limit = recurs or (is_expected and not is_light)
+        elif is_backed_off and utilization > MIN_EXPECTED_SHARE:
+            self._detectors[direction].record_noise(stall)
+            limit.forget_limit()
+            is_limit = False
+        else:
+            is_limit = not is_light
+        if is_limit and utilization >= MIN_STALL_UTILIZATION:
+            limit.record_stall(throughput, stall.duration, self._sample.time)
+            self.reductions.append(Reduction(direction, stall, throughputs, [item.rate for item in limits]))
 
     def _end_window(self) -> None:
         throughputs = _measure_throughputs(self._window_start, self._sample)
