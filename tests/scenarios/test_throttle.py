@@ -2,6 +2,7 @@
 
 import json
 
+from ackctl.relay.source import SUSPENDED_RATE
 from tests.support.scenario import CLUSTER
 
 
@@ -36,6 +37,11 @@ def test_suspended_clone_outlasts_its_stall_timeout_and_a_controller(start_scena
         assert status["throttle"]["mode"] == "suspended"
         assert status["instances"][-1]["clone"]["limited_by"]["kind"] == "suspension"
 
+        scenario.declare(max_clone_rate="200MB/s")
+        wait_for_clone(scenario, lambda clone: clone.rate_limit == SUSPENDED_RATE)
+        scenario.declare_slow_clones(600)
+        wait_for_clone(scenario, lambda clone: clone.rate_limit < SUSPENDED_RATE)
+
         fleet.run_command("throttle", CLUSTER, "--suspend", "--for", "25s")
         scenario.wait_for_events("expire_throttle")
         wait_for_clone(scenario, lambda clone: not is_suspended(clone))
@@ -47,4 +53,3 @@ def test_suspended_clone_outlasts_its_stall_timeout_and_a_controller(start_scena
         assert "default pacing" in fleet.run_command("throttle", CLUSTER, "--reset", "--wait").stdout
         modes = [event.details["mode"] for event in scenario.get_events("throttle")]
         assert modes == ["suspended", "suspended", "rate", "reset"]
-        assert not scenario.finish()

@@ -258,6 +258,13 @@ class CatchingUp(Reason, frozen=True):
     instances: tuple[str, ...]
 
 
+class CatchUpThrottled(Reason, frozen=True):
+    message_template = "{instance} falls behind, because a throttle slows its catch-up"
+    action_template = CloneSuspended.action_template
+    cluster: str
+    instance: str
+
+
 class CatchUpDiverging(Reason, frozen=True):
     message_template = (
         "{instance} is falling behind: it applies {apply_rate:.0f} transactions/s "

@@ -2,7 +2,9 @@
 
 from msgspec import Struct
 
-from ackctl.protocol.pacing import PacingMode, PacingOverride
+from ackctl.protocol.pacing import LimitKind, PacingMode, PacingOverride
+
+THROTTLE_KINDS = (LimitKind.OPERATOR, LimitKind.SUSPENSION)
 
 
 class Throttle(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -14,6 +14,7 @@ from ackctl.engines.disk.messages import Direction
 from ackctl.engines.mysql.cloning.tablespace_keys import fetch_stream_keys
 from ackctl.engines.threaded_socket import ThreadedSocket
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
+from ackctl.protocol.pacing import LimitKind
 from ackctl.relay.bottleneck import PROBE_DURATION, Interval, StreamLimits
 from ackctl.relay.chain import Chain
 from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR, StreamEncoder
@@ -51,6 +52,8 @@ EVALUATION_INTERVAL = 0.25
 MIN_PACED_RATE = 512_000
 MIN_LOW_CAP_SHARE = 1 / 64
 """Pacing keeps the lower of these two."""
+SUSPENDED_RATE = 16_000
+"""Keeps every connection of the chain in use."""
 MIN_ORPHAN_TIMEOUT = 10.0
 """A member's relay starts after the source, and can need seconds for its first report."""
 
@@ -70,6 +73,7 @@ class SourceRelay:
         self._has_chain_changed = asyncio.Event()
         self._buffer = StreamBuffer()
         self._member_share = 1.0
+        self._is_suspended = False
         self._grants = GrantHolder(monotonic(), can_expire=settings.is_paced)
         self._offers = OfferTracker(settings.answer_timeout)
         self._disk = DiskClient(Direction.READ, DONOR_READ_SIZE)
@@ -140,7 +144,7 @@ class SourceRelay:
 
     def get_max_rate(self) -> float:
         max_rate = self._limits.max_rate
-        min_rate = min(MIN_PACED_RATE, max_rate * MIN_LOW_CAP_SHARE)
+        min_rate = min(SUSPENDED_RATE if self._is_suspended else MIN_PACED_RATE, max_rate * MIN_LOW_CAP_SHARE)
         return max(min_rate, max_rate * min(self.get_grant().get_share(max_rate), self._member_share))
 
     def append_frame(self, frame: bytes) -> None:
@@ -261,6 +265,8 @@ class SourceRelay:
             # A power loss can undo the files that keep an agent from starting a chain's source again.
             chain.remove_member(report.member, "it has received another source's stream")
         retained_offset, self._member_share = chain.get_retained_offset(), chain.get_share(now)
+        limit = chain.select_limit(self.get_grant().limit, now)
+        self._is_suspended = limit is not None and limit.kind == LimitKind.SUSPENSION
         self._max_end_offset = retained_offset + chain.get_read_ahead_size(self._get_stream_limits(), now)
         self._buffer.discard_before(retained_offset)
         self._offers.add_answers(report, now)
@@ -277,7 +283,7 @@ class SourceRelay:
             upstream_address=upstream.address if upstream else self._settings.peer_address,
             upstream_offset=upstream.received_offset if upstream else self._buffer.end_offset,
             upstream_reads_acknowledgements=upstream is None or upstream.reads_acknowledgements,
-            limit=chain.select_limit(self.get_grant().limit, now),
+            limit=limit,
             retained_offset=retained_offset,
             end_offset=self._buffer.end_offset if self._end_cause else None,
             end_cause=self._end_cause or "",

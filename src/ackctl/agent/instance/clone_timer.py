@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.agent.timing import RATE_WINDOW
 from ackctl.protocol.observation import CloneProgress, CloneTiming, Observation
-from ackctl.protocol.pacing import LimitKind
+from ackctl.protocol.throttle import THROTTLE_KINDS
 
 MIN_RATE_DURATION = 3.0
 """Seconds. A shorter copy or catch-up measures its start and the poll interval, not a rate."""
@@ -71,7 +71,7 @@ class CloneTimer:
 
     def add_observation(self, observation: Observation, is_serving: bool, now: float) -> CloneTiming | None:
         """Return the timing once the instance serves."""
-        if (limit := observation.limited_by) and limit.kind in (LimitKind.OPERATOR, LimitKind.SUSPENSION):
+        if (limit := observation.limited_by) and limit.kind in THROTTLE_KINDS:
             self._is_throttled = True
         if observation.clone:
             self._add_progress(observation.clone, now)

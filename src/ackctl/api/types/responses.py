@@ -154,7 +154,7 @@ class InstanceStatus(Struct, frozen=True, kw_only=True):
     disk: InstanceDiskStatus | None = None
     clone: CloneStatus | None = None
     limited_by: Annotated[
-        LimitStatus | None, Meta(description="Of its first start, catch-up or comparison. See also `clone`.")
+        LimitStatus | None, Meta(description="Of a job other than its own clone, such as a catch-up.")
     ] = None
     replacement_cause: str | None = None
     verified_at: Annotated[

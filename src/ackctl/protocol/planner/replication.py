@@ -10,7 +10,7 @@ from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.lag import check_catch_up_lag, is_draining, needs_drain
 from ackctl.protocol.planner.preparation import plan_warm_up
-from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, Wait
+from ackctl.protocol.reasons import CatchingUp, CatchUpDiverging, CatchUpThrottled, Wait
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps import (
     AllowReplica,
@@ -23,6 +23,7 @@ from ackctl.protocol.steps import (
     RecordDefect,
     RequestBarrier,
 )
+from ackctl.protocol.throttle import THROTTLE_KINDS
 from ackctl.protocol.view import ClusterView, get_peer
 
 MIN_DIVERGENCE_LAG = 10.0
@@ -99,6 +100,8 @@ def _explain_divergence(
 ) -> Decision:
     is_far_behind = (replica.lag_seconds or 0.0) > MIN_DIVERGENCE_LAG
     if isinstance(decision, Wait) and is_far_behind and 0 < replica.apply_rate <= primary.apply_rate:
+        if replica.limited_by and replica.limited_by.kind in THROTTLE_KINDS:
+            return Wait(CatchUpThrottled(replica.cluster, replica.instance))
         return Wait(CatchUpDiverging(replica.instance, replica.apply_rate, primary.apply_rate))
     return decision
 
