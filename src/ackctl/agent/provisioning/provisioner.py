@@ -193,6 +193,9 @@ class CloneAttempt:
                 if self._chain.is_stream_consumed():
                     self._raise_for_failure(self._chain.get_error(), "the recipient's process exited")
                 await self._start_process()
+            if not self._has_run_clone and instance.engine.get_clone_endpoint():
+                # The relays start while the process does.
+                self._chain.ensure_relay()
             try:
                 async with asyncio.timeout(OPERATION_TIMEOUT):
                     self._status = status = await self._poll_clone()

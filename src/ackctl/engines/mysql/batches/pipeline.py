@@ -1,6 +1,7 @@
 """Prepares each batch while the server applies the previous one."""
 
 import asyncio
+import time
 from collections.abc import Awaitable
 from typing import NamedTuple
 
@@ -19,6 +20,8 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET
 
 BATCH_TIMEOUT = 3.0
 """Seconds. MySQL's applier takes over a slow or blocked batch, and the status then names the cause."""
+MIN_BATCH_INTERVAL = 0.05
+"""Seconds between batches that end early. Without a backlog, each transaction would be a batch of its own."""
 EVENTS_PER_YIELD = 128
 """The server waits for a reply or for the rest of a query while this many are parsed."""
 
@@ -63,13 +66,14 @@ class BatchPipeline:
 
     async def receive_batches(self, events: list[bytes]) -> None:
         """A batch ends early only while the server has none, so the size follows the backlog."""
-        builder = self._builder
+        builder, next_end_at = self._builder, 0.0
         try:
             while True:
                 builder.batch_size = COLD_BATCH_SIZE if self._prefetcher.is_active else BATCH_SIZE
                 await self._add_events(events)
-                if not self._pending_count:
+                if not self._pending_count and (builder.is_source_idle or time.monotonic() >= next_end_at):
                     builder.end_batch()
+                    next_end_at = time.monotonic() + MIN_BATCH_INTERVAL
                 await self._queue_batches()
                 events = await self._stream.read_events()
         except UnbatchableError as error:
