@@ -23,6 +23,10 @@ pytestmark = pytest.mark.mysql
 
 SETTINGS = MysqlSettings(SMALL_FOOTPRINT_OPTIONS, encryption=True)
 CARD_NUMBER = "card-4000123412341234"
+DEFAULT_FLUSH_SETTINGS_QUERY = """
+    SELECT @@innodb_max_dirty_pages_pct = 90 AND @@innodb_max_dirty_pages_pct_lwm = 10
+        AND @@innodb_adaptive_flushing_lwm = 10 AND @@innodb_io_capacity <= 10000
+"""
 ROTATION = "ALTER INSTANCE ROTATE INNODB MASTER KEY"
 
 
@@ -61,6 +65,7 @@ async def test_encrypted_server_is_cloned_cut_and_exported_without_clear_rows(my
     cloned_keys.add_master_keys(replica.context, cloned_keys.encode_master_keys(primary.context))
     await replica.start_process()
     assert not cloned_keys.needs_donor_keys(replica.context)
+    await wait_until(lambda: replica.execute_as_root(DEFAULT_FLUSH_SETTINGS_QUERY))
     assert await replica.execute_as_root("SELECT value FROM app.items") == CARD_NUMBER
 
     marker_set = await primary.engine.write_marker()

@@ -26,9 +26,9 @@ from ackctl.engines.mysql.cloning.page_files import (
     TablespaceFiles,
     read_check_input,
 )
-from ackctl.engines.mysql.configuration.files import get_server_options
-from ackctl.engines.mysql.connection.sessions import SerialSession, Session
+from ackctl.engines.mysql.connection.sessions import SerialSession
 from ackctl.engines.mysql.formats.pages import HEADER, MAX_PAGE_SIZE, SYSTEM_SPACE_ID, Tablespace
+from ackctl.engines.mysql.server.dirty_pages import lower_dirty_page_limits, restore_dirty_page_limits
 from ackctl.transport.addresses import format_address, get_local_host, parse_address
 from ackctl.transport.files import write_private_file
 
@@ -36,9 +36,6 @@ POLL_INTERVAL = 0.1
 HEADER_CHECK_TIMEOUT = 0.5
 READ_COUNT = 3
 """How often a page must fail, with a checkpoint before each read. The server may be writing it."""
-
-_DIRTY_PAGE_LIMITS = ("innodb_max_dirty_pages_pct_lwm", "innodb_max_dirty_pages_pct")
-"""Unless these are 0, a server that answers any queries can postpone its checkpoint forever."""
 
 
 class DeferredPages(Struct, frozen=True):
@@ -136,15 +133,6 @@ def main() -> None:
             return
 
 
-async def _restore_dirty_page_limits(session: Session, context: InstanceContext) -> None:
-    """An earlier agent may have lowered them."""
-    if not await session.read_value(f"SELECT @@global.{_DIRTY_PAGE_LIMITS[-1]}"):
-        options = get_server_options(context)
-        for name in reversed(_DIRTY_PAGE_LIMITS):
-            value = float(options[name]) if name in options else "DEFAULT"
-            await session.execute(f"SET GLOBAL {name} = {value}")
-
-
 class DeferredPageCheck:
     """Outlives the engine's connections, because the check can take longer than any operation's timeout."""
 
@@ -159,10 +147,10 @@ class DeferredPageCheck:
         task = self._task = self._task or asyncio.create_task(self._run_check(layout, server))
         if not (await asyncio.wait([task], timeout=HEADER_CHECK_TIMEOUT))[0]:
             async with control.acquire() as session:
-                await session.execute("SET GLOBAL " + ", ".join(f"{name} = 0" for name in _DIRTY_PAGE_LIMITS))
+                await lower_dirty_page_limits(session)
             await asyncio.wait([task])
         async with control.acquire() as session:
-            await _restore_dirty_page_limits(session, context)
+            await restore_dirty_page_limits(session, context)
         self._task = None
         if damage := task.result():
             return f"the clone is unusable: {damage}; check its donor"

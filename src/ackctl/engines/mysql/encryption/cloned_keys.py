@@ -12,6 +12,7 @@ import msgspec
 from ackctl.engines.interface import EngineError, InstanceContext
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.formats import keyring_file
+from ackctl.engines.mysql.server.dirty_pages import lower_dirty_page_limits, restore_dirty_page_limits
 from ackctl.transport.files import write_private_file
 
 POLL_INTERVAL = 0.02
@@ -38,8 +39,10 @@ async def wait_for_checkpoint(session: Session, context: InstanceContext) -> Non
     """Call before the server counts as running, after which its donor is no longer known."""
     if needs_donor_keys(context):
         recovered_lsn = int(await session.read_value(_LSN_QUERY, "Innodb_redo_log_current_lsn"))
+        await lower_dirty_page_limits(session)
         while int(await session.read_value(_LSN_QUERY, "Innodb_redo_log_checkpoint_lsn")) < recovered_lsn:
             await asyncio.sleep(POLL_INTERVAL)
+        await restore_dirty_page_limits(session, context)
         _get_marker_path(context).unlink()
 
 
