@@ -15,6 +15,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Catch-up in batches](decisions/batched-catch-up.md)
 - [What the benchmarks compare, and on what](decisions/benchmark-method.md)
 - [The warm-up of a buffer pool](decisions/buffer-pool-warm-up.md)
+- [The time of a growth outside its copy](decisions/after-the-copy.md)
 - [Catch-up: from the primary or from the donor](decisions/catch-up.md)
 - [A plan did not say what changes](decisions/changes-in-plans-and-events.md)
 - [CLI startup](decisions/cli-startup.md)

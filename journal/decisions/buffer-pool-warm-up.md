@@ -53,5 +53,5 @@ shared the disk and, in the second, the cores. They show only that a slow disk s
 ## What remains
 
 - The growth on separate machines has not been repeated.
-- The first load cannot exceed one read at a time, and is in page order. A load that reaches `warm_up_timeout` can lack the hottest pages.
+- InnoDB reads one page at a time, in page order; [lookups](after-the-copy.md) now run beside it. A load that reaches `warm_up_timeout` can lack the hottest pages.
 - The other fixed phases are as [before](mysql-scale-up.md#fixed-time). On tmpfs, the recovery and the connection to the source took 3 to 5 s.
