@@ -92,7 +92,10 @@ def encode_block(
     return replace(delta, batches=batches, digest=blake3(block).digest()) if batches else delta
 
 
-def _restore_batch(batch: PageBatch, content: memoryview) -> None:
+def _restore_batch(batch: PageBatch, content: memoryview) -> Pages | None:
+    """Return the clear pages, if they are all that the block has of the file."""
+    if not batch.spans:
+        return None
     page_size = get_page_size(batch.file)
     page_count = sum(end - start for start, end in batch.spans) // page_size
     if isinstance(batch.content, bytes):
@@ -100,14 +103,17 @@ def _restore_batch(batch: PageBatch, content: memoryview) -> None:
         pages = np.frombuffer(clear, np.uint8).reshape(page_count, page_size)
     else:
         pages = decode_planes(batch.content, page_count, page_size)
+    is_whole = batch.spans == [(start, start + size) for start, size, _ in batch.runs]
+    rest = pages
     if batch.key:
-        (encrypt_redo if batch.file.stage == REDO_STAGE else encrypt_pages)(pages, batch.key)
+        (encrypt_redo if batch.file.stage == REDO_STAGE else encrypt_pages)(rest := pages.copy(), batch.key)
     for start, end in batch.spans:
         target = np.frombuffer(content[start:end], np.uint8).reshape(-1, page_size)
-        target[:], pages = pages[: len(target)], pages[len(target) :]
+        target[:], rest = rest[: len(target)], rest[len(target) :]
+    return pages if is_whole else None
 
 
-def _check_batch(batch: PageBatch, content: memoryview, check: StreamCheck) -> None:
+def _check_batch(batch: PageBatch, content: memoryview, clear: Pages | None, check: StreamCheck) -> None:
     file, tablespace = batch.file, Tablespace(batch.file.space_id, batch.file.flags)
     page_size = tablespace.page_size
     if file == UNKNOWN_FILE:
@@ -119,11 +125,12 @@ def _check_batch(batch: PageBatch, content: memoryview, check: StreamCheck) -> N
     elif any(size % page_size or offset % page_size for _, size, offset in batch.runs):
         check.incomplete_indexes.add(file.index)
     else:
-        pages = _gather_pages(content, ((start, start + size) for start, size, _ in batch.runs), page_size)
+        spans = ((start, start + size) for start, size, _ in batch.runs)
+        pages = _gather_pages(content, spans, page_size) if clear is None else clear
         offsets = [
             value for _, size, offset in batch.runs for value in range(offset, offset + size, page_size)
         ]
-        decode_pages(tablespace, pages, batch.key)
+        decode_pages(tablespace, pages, batch.key, is_decrypted=clear is not None)
         added = TablespaceCheck(tablespace)
         added.add_numbered_pages(np.array(offsets, np.int64) // page_size, pages, file.stage)
         check.merge_check(StreamCheck({file.index: added}))
@@ -144,14 +151,12 @@ def decode_block(delta: Delta, content: memoryview, verified_spans: list[Span]) 
         _require_disjoint_spans(spans, len(content))
         runs = ((start, start + size) for batch in delta.batches for start, size, _ in batch.runs)
         _require_disjoint_spans(runs, len(content))
-        for batch in delta.batches:
-            if batch.spans:
-                _restore_batch(batch, content)
+        clear_pages = [_restore_batch(batch, content) for batch in delta.batches]
         codec.restore_block(delta, content, codec.merge_spans([*verified_spans, *spans]))
         if (delta.batches or delta.digest) and blake3(content).digest() != delta.digest:
             raise ValueError("its digest differs from that of the donor's bytes")
-        for batch in delta.batches:
-            _check_batch(batch, content, check)
+        for batch, clear in zip(delta.batches, clear_pages, strict=True):
+            _check_batch(batch, content, clear, check)
     except (ValueError, IndexError, OverflowError) as error:
         raise CloneStreamError(f"the block at offset={delta.block_offset} is damaged: {error}") from error
     return check

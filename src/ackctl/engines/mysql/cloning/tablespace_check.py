@@ -104,7 +104,7 @@ class TablespaceCheck:
             free_limit = int.from_bytes(pages[index, _FREE_LIMIT].tobytes())
             descriptor = _Descriptor(stage, int(headers["lsn"][index]), allocated, free_limit)
             self._add_descriptor(int(groups[index]), descriptor)
-        are_roots = are_intact & np.isin(headers["type"], (INDEX_TYPE, RTREE_TYPE))
+        are_roots = are_intact & ((headers["type"] == INDEX_TYPE) | (headers["type"] == RTREE_TYPE))
         are_roots &= (headers["previous"] == _NO_PAGE) & (headers["next"] == _NO_PAGE)
         if tablespace.space_id == SYSTEM_SPACE_ID:
             are_roots &= numbers != _CHANGE_BUFFER_ROOT_NUMBER

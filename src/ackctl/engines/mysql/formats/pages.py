@@ -106,7 +106,8 @@ def parse_first_lsn(content: bytes) -> int:
 
 
 def find_encrypted(pages: Pages) -> Flags:
-    return np.isin(parse_headers(pages)["type"], _ENCRYPTED_TYPES)
+    types = parse_headers(pages)["type"]
+    return (types >= min(_ENCRYPTED_TYPES)) & (types <= max(_ENCRYPTED_TYPES))
 
 
 def decrypt_rows(rows: Pages, key: TablespaceKey) -> None:
@@ -117,6 +118,15 @@ def decrypt_rows(rows: Pages, key: TablespaceKey) -> None:
     corrections = ciphertext[:-1, -16:] ^ np.frombuffer(key.vector, np.uint8)
     rows[:] = clear
     rows[1:, :16] ^= corrections
+
+
+def encrypt_rows(rows: Pages, key: TablespaceKey) -> None:
+    """Each row is a CBC message of its own. One call encrypts the same 16 bytes of all rows."""
+    encryptor = Cipher(algorithms.AES(key.secret), modes.ECB()).encryptor()
+    columns, previous = rows.view("V16"), np.frombuffer(key.vector * len(rows), np.uint8)
+    for column in columns.T:
+        previous = np.frombuffer(encryptor.update((column.copy().view(np.uint8) ^ previous).data), np.uint8)
+        column[:] = previous.view("V16")
 
 
 def _decrypt_data(pages: Pages, key: TablespaceKey, end: int) -> None:
@@ -164,12 +174,13 @@ def encrypt_pages(pages: Pages, key: TablespaceKey) -> None:
     encryptor = Cipher(algorithms.AES(key.secret), modes.CBC(key.vector)).encryptor()
     vector, correction, end = int.from_bytes(key.vector), 0, _DATA_OFFSET % 16 - 16
     for index in indexes.tolist():
-        page = pages[index].data
-        for message in (page[_DATA_OFFSET:end], page[-32:]):
-            # The correction replaces the previous message's last block with the vector.
-            message[:16] = (int.from_bytes(message[:16]) ^ correction).to_bytes(16)
-            message[:] = encryptor.update(message)
-            correction = int.from_bytes(message[-16:]) ^ vector
+        message = pages[index].data[_DATA_OFFSET:end]
+        # The correction replaces the previous message's last block with the vector.
+        message[:16] = (int.from_bytes(message[:16]) ^ correction).to_bytes(16)
+        message[:] = encryptor.update(message)
+        correction = int.from_bytes(message[-16:]) ^ vector
+    encrypt_rows(tails := pages[indexes, -32:], key)
+    pages[indexes, -32:] = tails
 
 
 def _decompress_data(algorithm: int, data: bytes, original_size: int) -> bytes:
@@ -209,8 +220,13 @@ def _decode_compressed_page(tablespace: Tablespace, page: Pages, key: Tablespace
     return decoded.reshape(-1)
 
 
-def decode_pages(tablespace: Tablespace, pages: Pages, key: TablespaceKey | None) -> None:
-    """Decrypt and decompress `pages` in place. Without `key`, encrypted pages stay as they are."""
+def decode_pages(
+    tablespace: Tablespace, pages: Pages, key: TablespaceKey | None, *, is_decrypted: bool = False
+) -> None:
+    """Decrypt and decompress `pages` in place. Without `key`, encrypted pages stay as they are.
+
+    `is_decrypted` means that `pages` are a result of `decrypt_pages`.
+    """
     types = parse_headers(pages)["type"]
     for index in np.flatnonzero(types == _COMPRESSED_TYPE):
         _decompress_page(pages[index])
@@ -219,10 +235,10 @@ def decode_pages(tablespace: Tablespace, pages: Pages, key: TablespaceKey | None
     for index in np.flatnonzero(types == _ENCRYPTED_COMPRESSED_TYPE):
         pages[index] = _decode_compressed_page(tablespace, pages[index], key)
     indexes = np.flatnonzero(_find_wholly_encrypted(pages))
-    for start in range(0, len(indexes), _DECRYPTION_PAGE_COUNT):
-        batch = decrypt_pages(pages[batch_indexes := indexes[start : start + _DECRYPTION_PAGE_COUNT]], key)
-        batch[:, _TYPE] = batch[:, _ORIGINAL_TYPE]
-        pages[batch_indexes] = batch
+    for start in range(0, 0 if is_decrypted else len(indexes), _DECRYPTION_PAGE_COUNT):
+        batch_indexes = indexes[start : start + _DECRYPTION_PAGE_COUNT]
+        pages[batch_indexes] = decrypt_pages(pages[batch_indexes], key)
+    pages[indexes, _TYPE] = pages[indexes, _ORIGINAL_TYPE]
     pages[types == _ENCRYPTED_RTREE_TYPE, _TYPE] = list(RTREE_TYPE.to_bytes(2))
 
 

@@ -1,10 +1,7 @@
 """The encryption of InnoDB's redo log. An array has one block in each row, and the headers are kept."""
 
-import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-
 from ackctl.engines.mysql.formats.key_record import TablespaceKey
-from ackctl.engines.mysql.formats.pages import Flags, Pages, decrypt_rows
+from ackctl.engines.mysql.formats.pages import Flags, Pages, decrypt_rows, encrypt_rows
 
 REDO_SPACE_ID = 0xFFFFFFF0
 REDO_BLOCK_SIZE = 512
@@ -21,15 +18,6 @@ def _find_encrypted(blocks: Pages) -> Flags:
     return blocks[:, 4] >= 0x80
 
 
-def _encrypt_rows(rows: Pages, key: TablespaceKey) -> None:
-    """Each row is a CBC message of its own. One call encrypts the same 16 bytes of all rows."""
-    encryptor = Cipher(algorithms.AES(key.secret), modes.ECB()).encryptor()
-    columns, previous = rows.view("V16"), np.frombuffer(key.vector * len(rows), np.uint8)
-    for column in columns.T:
-        previous = np.frombuffer(encryptor.update((column.copy().view(np.uint8) ^ previous).data), np.uint8)
-        column[:] = previous.view("V16")
-
-
 def decrypt_redo(blocks: Pages, key: TablespaceKey) -> None:
     if len(rows := blocks[are_encrypted := _find_encrypted(blocks)]):
         decrypt_rows(rows[:, _TAIL], key)
@@ -40,6 +28,6 @@ def decrypt_redo(blocks: Pages, key: TablespaceKey) -> None:
 def encrypt_redo(blocks: Pages, key: TablespaceKey) -> None:
     """Invert `decrypt_redo`, for any key and any content."""
     if len(rows := blocks[are_encrypted := _find_encrypted(blocks)]):
-        _encrypt_rows(rows[:, _WHOLE_BLOCKS], key)
-        _encrypt_rows(rows[:, _TAIL], key)
+        encrypt_rows(rows[:, _WHOLE_BLOCKS], key)
+        encrypt_rows(rows[:, _TAIL], key)
         blocks[are_encrypted] = rows
