@@ -1,5 +1,7 @@
 # A page check that admits no damaged clone
 
+Most pages are now [checked in the stream](page-codec.md#the-check-in-the-stream), by these rules.
+
 **Problem.** The check accepted a zeroed page whose descriptor page had changed since the clone's checkpoint, every unlinked zeroed page of the system tablespace, and every page whose master key is on a key server.
 Reading it again showed more: it skipped a file with a damaged first page, the later files of the system tablespace, a truncated file's missing pages, and an intact page at the wrong offset.
 

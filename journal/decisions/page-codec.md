@@ -22,6 +22,10 @@ The `orders` schema, to which nothing was tuned, goes from 2.44 to 3.50, and ran
 The prototype reached 4.49 on such pages. This version also starts each row 8 bytes before its record, which aligns a last column such as a timestamp, and gives zstd a hash table of 64 entries, so that it mostly Huffman-codes.
 It finds records from the page directory, in 8 vector steps instead of one for each record. Those three were not measured apart.
 
+The whole codec, with the digest and the check, then took 3.8 s/GB in the source and 4.6 in a member with the planes, and 3.4 and 4.1 with zstd (each the best of six runs, with a reduction of 4.85 and 2.82 on another sample of those pages).
+Checking the clear pages before their encryption, instead of decrypting them again, and encrypting the pages' last 32 bytes together, lowered the member's to 4.0 and 3.4.
+One run of `python -m benchmarks.reference grow --size small` copied 455 MB with 76 MB on the link, which includes empty pages, pages that were sent twice, and redo.
+
 **Roofline.** Of a payment row's 59 bytes in the planes, 34 are its random key and token, so little is left to gain there. One CBC message cannot use parallel AES instructions, so encryption costs about 1.2 s/GB.
 The prototype halved that across 512 pages, with 1,021 calls. A block has only 64 pages, so only redo, with 2,048 blocks of 31 steps, is encrypted that way.
 
@@ -49,5 +53,7 @@ Two concurrent fetches once failed with "Clone Restart could not find existing c
 A donor frees its clone slot only after it has answered EXIT, so `close` waits until the session's thread is gone.
 
 **Wrong guess.** The prototype let a record's padding spill over the end of its page. With several indexes in a block, that can overwrite records that are already restored. Pages are now restored with a gap between them.
+
+**Fuzzing.** Two runs, of 150 and 240 s, restored 3,506 generated blocks exactly, and none of their 28,048 mutated frames gave other bytes. No seed took over 1.2 s of CPU time, and the process stayed under 80 MiB. The fuzzer has no coverage guidance.
 
 **Tests.** `tests/agent/test_page_codec.py`, `tests/mysql/test_encrypted_stream.py` and `tests/upgrade/test_old_relays.py`.

@@ -22,17 +22,20 @@ MIN_SHARE = 1 / 8
 """The relays rarely read more than 8 times their cap."""
 MIN_PAGE_CODEC_SIZE = 256 * 1024**2
 """For less unencrypted data, a better estimate is not worth the start of a process."""
+MIN_PAGE_CODEC_SIZE_CHANGE = 64 * 1024**2
+"""That process takes half a second of CPU time, and a small instance often grows by a tenth."""
 
 
 class CompressionSampler:
     def __init__(self) -> None:
         self._share = 1.0
-        self._sampled_size = 0
+        self._sampled_size = self._min_size_change = 0
         self._job: asyncio.Future[None] | None = None
 
     def get_share(self, engine: Engine, data_size: int) -> float:
         """Return the last result, and sample again in a thread if `data_size` has changed much since."""
-        has_changed = abs(data_size - self._sampled_size) > RESAMPLED_SIZE_CHANGE * self._sampled_size
+        min_change = max(self._min_size_change, RESAMPLED_SIZE_CHANGE * self._sampled_size)
+        has_changed = abs(data_size - self._sampled_size) > min_change
         if data_size >= SAMPLE_COUNT * SAMPLE_SIZE and has_changed and (not self._job or self._job.done()):
             self._sampled_size = data_size
             self._job = asyncio.get_running_loop().run_in_executor(None, self._update_share, engine)
@@ -44,6 +47,7 @@ class CompressionSampler:
             uses_page_codec = isinstance(endpoint, MysqlCloneEndpoint) and (
                 endpoint.has_keyring or self._sampled_size >= MIN_PAGE_CODEC_SIZE
             )
+            self._min_size_change = MIN_PAGE_CODEC_SIZE_CHANGE if uses_page_codec else 0
             if share := _sample_pages(engine) if uses_page_codec else _sample_files(engine):
                 self._share = min(1.0, max(MIN_SHARE, round(share, 2)))
 
