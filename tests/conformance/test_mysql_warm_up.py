@@ -110,7 +110,8 @@ TABLES = {
     ),
     "texts": (
         "(id VARCHAR(300) PRIMARY KEY, a BINARY(16) UNIQUE, b CHAR(40), c VARBINARY(20), KEY (b, c))",
-        "REPEAT(MD5(n), 1 + n %% 6), UNHEX(MD5(n)), MD5(n %% 100), UNHEX(LEFT(MD5(n), n %% 9 * 2))",
+        "REPEAT(LEFT(SHA2(n, 256), 32), 1 + n %% 6), UNHEX(LEFT(SHA2(n, 256), 32)), "
+        "LEFT(SHA2(n %% 100, 256), 32), UNHEX(LEFT(SHA2(n, 256), n %% 9 * 2))",
     ),
 }
 PAGE_QUERY = """
