@@ -18,7 +18,7 @@ No law left the databases idle cores.
 
 - **The CPU budget is enforced as a rate.** A donor's clone thread runs inside its database, where no priority or counter separates it. A rate limits it too,
   and the idle time closes the loop. The model in `test_allocator.py` settles within 5 s with half of a job's cost unmeasured.
-- **A grant expires after 10 s**, to between 4 and 32 MB/s. So a suspension cannot outlive its agent, and neither can an exemption.
+- **A grant expires after 10 s**, to between 2 and 32 MB/s. So a suspension cannot outlive its agent, and neither can an exemption.
 - **Only one fact still comes from the primary:** whether writes wait for the job. A catch-up also reads the commit rate, which it must exceed.
   The route keeps its old name, so that both releases learn of an outage from each other. An agent of 0.5.0 reads the answer as an idle primary,
   and runs at its cap under the link's law. Without an answer it would hold a catch-up at 3 MB/s, which may never finish.

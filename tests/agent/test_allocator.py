@@ -127,11 +127,16 @@ def test_every_expired_grant_is_paced_and_finishes_a_clone():
     [
         ([(Priority.NORMAL, 1), (Priority.NORMAL, 9), (Priority.NORMAL, 7)], [1, 2.5, 2.5]),
         ([(Priority.NORMAL, 9), (Priority.URGENT, 5)], [1, 5]),
-        ([(Priority.NORMAL, 1), (Priority.URGENT, 3)], [2, 4]),
+        ([(Priority.NORMAL, 1), (Priority.URGENT, 3)], [1.5, 4.5]),
     ],
 )
 def test_budget_is_divided_by_priority_and_then_fairly(requests, expected_amounts):
     assert divide_budget(6, requests) == expected_amounts
+
+
+def test_an_idle_job_leaves_the_budget_to_a_busy_one():
+    demands = [Demand(direction=Direction.RECEIVE), Demand(load=JobLoad(0.4))]
+    assert allocate_resources(HostLoad(4, 1.6), demands)[1].core_count > 0.9
 
 
 def test_a_host_without_a_busy_database_reserves_no_core():
@@ -188,7 +193,7 @@ def get_samples(samples, start, end):
 
 
 @pytest.mark.parametrize("unmeasured_share", [0.0, 0.5])
-@pytest.mark.parametrize("costs", [[2.0], [2.0, 5.0, 1.0]])
+@pytest.mark.parametrize("costs", [[2.0], [12.0], [2.0, 5.0, 1.0]])
 def test_jobs_follow_the_load_of_the_databases_within_five_seconds(costs, unmeasured_share):
     """A donor's clone thread is a part of its database, so a job's cost can be underestimated."""
     samples = simulate_cores(lambda now: 8 if 10 <= now < 20 else 4, costs, unmeasured_share)

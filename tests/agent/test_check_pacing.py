@@ -31,7 +31,7 @@ def instance(tmp_path):
 
 async def test_check_is_suspended_in_part_and_finishes(instance):
     instance.pacing.is_paced.return_value = False
-    instance.pacing.open_job().__enter__().grant = Grant(core_count=0.5)
+    instance.pacing.open_job().__enter__().grant = Grant(core_count=0.01)
     assert await find_clone_damage(instance) is None
 
 

@@ -34,6 +34,8 @@ async def shared_agent(agent, monkeypatch):
     await agent.send_configuration(OTHER_PRIMARY, cluster="ledger", provisioning=Bootstrap())
     await agent.bootstrap_primary()
     monkeypatch.setattr(agent.host.instances[OTHER_PRIMARY].pacing, "get_served_write_rate", lambda: 1000)
+    monkeypatch.setattr(allocator, "MIN_CORE_BUDGET", 0.0)
+    monkeypatch.setattr(allocator, "MIN_JOB_CORE_COUNT", 0.001)
     monkeypatch.setattr(meters, "read_idle_seconds", lambda: (1, 0.0))
     monkeypatch.setattr(allocator, "MIN_GRANTED_RATE", 512)
     monkeypatch.setattr(allocator, "PRIOR_RATE_PER_CORE", 2048)

@@ -3,10 +3,12 @@
 import asyncio
 import socket
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
 
+from ackctl.agent.jobs.duty_cycle import DutyCycle
 from ackctl.agent.jobs.scheduler import JobKind, JobScheduler
 from ackctl.agent.jobs.workers import WorkerPool
 from ackctl.agent.resources import meters
@@ -14,7 +16,7 @@ from ackctl.agent.resources.allocator import Demand, JobLoad, Priority
 from ackctl.engines.disk import client
 from ackctl.engines.disk.client import shorten_socket_path
 from ackctl.engines.disk.messages import Direction, Permit, PermitRequest
-from ackctl.protocol.grant import Usage
+from ackctl.protocol.grant import Grant, Usage
 from tests.support.agent_harness import WAIT_TIMEOUT
 
 
@@ -42,6 +44,15 @@ def test_a_new_job_takes_its_share_from_the_others_at_once(monkeypatch):
         budget = first.grant.core_count
         with scheduler.open_job(JobKind.MEMBER, Demand) as second:
             assert first.grant.core_count == second.grant.core_count == budget / 2
+
+
+@pytest.mark.parametrize(("running_core_count", "expected_share"), [(1.0, 0.3), (0.5, 0.6), (0.2, 1.0)])
+def test_a_process_that_waits_for_its_disk_may_run_longer(running_core_count, expected_share):
+    duty_cycle, cpu_seconds = DutyCycle(mock.Mock(grant=Grant(core_count=0.3)), 0.1), 0.0
+    for step in range(1, 40):
+        share = duty_cycle.update_share(cpu_seconds, step / 4)
+        cpu_seconds += share * running_core_count / 4
+    assert share == pytest.approx(expected_share)
 
 
 async def test_a_worker_with_a_part_of_a_core_rests_after_each_step():

@@ -10,8 +10,8 @@ from msgspec import Struct
 from ackctl.protocol.pacing import Limit
 
 GRANT_LIFETIME = 10.0
-MIN_GRANTED_RATE = 4e6
-"""Only an operator lowers a job further. A terabyte takes three days."""
+MIN_GRANTED_RATE = 2e6
+"""Only an operator lowers a job further. A terabyte that shrinks to a third takes two days."""
 MAX_EXPIRED_RATE = 32e6
 """A terabyte takes nine hours."""
 
@@ -26,11 +26,6 @@ class Grant(Struct, frozen=True, kw_only=True):
     """The cores that the job may keep busy, for the choice of a codec and of a number of workers."""
     limit: Limit | None = None
     """What currently holds the job back on this host."""
-
-    @property
-    def duty_cycle(self) -> float:
-        """The part of the time for which a process that has no rate may run."""
-        return min(1.0, self.core_count)
 
     def get_share(self, max_rate: float) -> float:
         return min(1.0, self.rate / max_rate) if self.rate else 1.0

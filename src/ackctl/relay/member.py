@@ -101,7 +101,7 @@ class MemberRelay:
             data_size=self._data_offset,
             link_size=self._consumed_offset,
             cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
-            link_wait_seconds=self._link_stopwatch.get_seconds(),
+            link_wait_seconds=self._link_stopwatch.sleep_seconds,
             disk_wait_seconds=self._disk.wait_seconds,
         )
 

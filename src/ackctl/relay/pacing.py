@@ -21,6 +21,8 @@ class Stopwatch:
     """Sums the time spent in its `with` blocks, the current one included."""
 
     def __init__(self) -> None:
+        self.sleep_seconds = 0.0
+        """The part that its user has asked to sleep. The rest can be a wait for a CPU."""
         self._seconds = 0.0
         self._started_at: float | None = None
 

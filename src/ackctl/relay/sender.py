@@ -127,6 +127,7 @@ class PacedSender:
             if cap_size < min_size:
                 await _sleep_precisely(delay)
                 continue
+            self._link_stopwatch.sleep_seconds += delay
             with self._link_stopwatch:
                 await _sleep_precisely(delay)
             self._waited_at = monotonic()

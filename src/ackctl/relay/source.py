@@ -103,7 +103,7 @@ class SourceRelay:
             link_size=self._buffer.end_offset,
             cpu_seconds=self._workers.get_cpu_seconds() + self._tls_offloader.get_cpu_seconds(),
             disk_wait_seconds=self._disk.wait_seconds,
-            link_wait_seconds=self._link_stopwatch.get_seconds(),
+            link_wait_seconds=self._link_stopwatch.sleep_seconds,
         )
 
     def apply_update(self, update: RelayUpdate) -> RelayStatus:

@@ -10,8 +10,10 @@ import time
 import psutil
 
 from ackctl.agent.instance.instance import Instance
+from ackctl.agent.jobs.duty_cycle import DutyCycle
 from ackctl.agent.jobs.scheduler import JobKind
 from ackctl.agent.provisioning.process_pacer import CatchUpProgress, ProcessPacer
+from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.engines.disk.messages import ProcessJob
 from ackctl.protocol.configuration import CloneOrder, Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
@@ -59,18 +61,18 @@ async def pace_clone_check(instance: Instance, pid: int) -> None:
         ) as pacer,
         contextlib.suppress(psutil.Error),
     ):
-        process = psutil.Process(pid)
+        process, duty_cycle = psutil.Process(pid), DutyCycle(job, MIN_CHECK_CPU_SHARE)
         while process.is_running():
-            share = max(MIN_CHECK_CPU_SHARE, job.grant.duty_cycle)
+            share = duty_cycle.update_share(read_cpu_seconds(process), time.monotonic())
             await pacer.pace_process(ProcessJob(pid, max_running_share=share))
 
 
 async def _pace_start(instance: Instance, pacer: ProcessPacer) -> None:
     with instance.pacing.open_job(JobKind.FIRST_START) as job:
+        duty_cycle = DutyCycle(job, MIN_START_CPU_SHARE)
         while _is_starting(instance):
-            is_shared = any(other.cluster != instance.cluster for other in instance.host.list_instances())
-            share = max(MIN_START_CPU_SHARE, job.grant.duty_cycle) if is_shared else 1.0
             process = instance.engine.find_process()
+            share = duty_cycle.update_share(read_cpu_seconds(process), time.monotonic())
             await pacer.pace_process(ProcessJob(process.pid, max_running_share=share) if process else None)
 
 

@@ -25,7 +25,8 @@ LINK_UTILIZATION = 0.9
 """Of a declared bandwidth. The rest absorbs the databases' bursts and the packet headers."""
 DEMAND_FACTOR = 1.5
 """A job may grow by this factor before the allocator must take anything from another."""
-PRIOR_CORE_COUNT = 0.05
+MIN_REQUESTED_CORE_COUNT = 0.05
+PRIOR_CORE_COUNT = 0.01
 PRIOR_RATE_PER_CORE = 100e6
 """A job's cost is estimated as if it had also used `PRIOR_CORE_COUNT` cores at this efficiency."""
 SUSPENDED_RATE = 1.0
@@ -99,7 +100,7 @@ def compute_core_budget(core_count: int, spare_core_count: float) -> float:
 
 
 def divide_budget(budget: float, requests: Sequence[tuple[Priority, float]]) -> list[float]:
-    """Serve the requested amounts by priority, and max-min fairly within one. Divide the rest equally."""
+    """Serve the requested amounts by priority, and max-min fairly within one. A surplus scales them all."""
     amounts = [0.0] * len(requests)
     order = sorted(range(len(requests)), key=requests.__getitem__)
     for position, index in enumerate(order):
@@ -107,7 +108,7 @@ def divide_budget(budget: float, requests: Sequence[tuple[Priority, float]]) -> 
         peer_count = sum(requests[other][0] == priority for other in order[position:])
         amounts[index] = min(amount, budget / peer_count)
         budget -= amounts[index]
-    return [amount + budget / len(amounts) for amount in amounts]
+    return [amount and (sum(amounts) + budget) * (amount / sum(amounts)) for amount in amounts]
 
 
 def allocate_resources(host: HostLoad, demands: Sequence[Demand]) -> list[Grant]:
@@ -134,7 +135,7 @@ def _divide_cores(host: HostLoad, demands: dict[int, Demand]) -> dict[int, float
         compute_core_budget(host.core_count, spare_core_count) if host.needs_idle_cores else spare_core_count
     )
     requests = [
-        (demand.priority, DEMAND_FACTOR * demand.load.core_count + MIN_CORE_BUDGET)
+        (demand.priority, DEMAND_FACTOR * demand.load.core_count + MIN_REQUESTED_CORE_COUNT)
         for demand in demands.values()
     ]
     return dict(zip(demands, divide_budget(budget, requests), strict=True))
@@ -166,7 +167,9 @@ def _create_exceptional_grant(host: HostLoad, demand: Demand) -> Grant:
 def _create_shared_grant(host: HostLoad, demand: Demand, core_count: float, link_rate: float) -> Grant:
     load, core_count = demand.load, max(MIN_JOB_CORE_COUNT if host.needs_idle_cores else 1.0, core_count)
     rate, kind = _select_rate(host, demand, core_count, link_rate)
-    used_share = load.rate / rate if demand.direction else load.core_count / core_count
+    used_share = load.rate / rate
+    if kind is LimitKind.CPU and host.needs_idle_cores:
+        used_share = max(used_share, load.core_count / core_count)
     limit = _find_limit(host, demand, kind if used_share >= MIN_LIMITING_RATE_SHARE else None, rate)
     return Grant(rate=rate if math.isfinite(rate) else None, core_count=core_count, limit=limit)
 
