@@ -109,6 +109,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Temporary tablespaces had rows in clear text](decisions/temporary-tablespaces-in-memory.md)
 - [Tests that fail only for their own reason](decisions/test-isolation.md)
 - [The duration of the test suite](decisions/test-suite-duration.md)
+- [Steering a resize, and estimating it](decisions/throttle.md)
 - [Timeouts at 2 TB](decisions/timeouts.md)
 - [A cluster was ready although its servers lacked the syscall guard](decisions/unguarded-servers-are-not-ready.md)
 - [Format version 2 and the order of an upgrade](decisions/upgrade-order.md)

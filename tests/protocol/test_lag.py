@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.controller.preview.dry_run import ClusterRun
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.pacing import Limit, LimitKind
 from ackctl.protocol.status import get_cluster_state
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
@@ -155,6 +156,13 @@ def test_relaxed_replica_is_no_donor():
 )
 def test_status_reports_a_catch_up_that_cannot_converge(apply_rate, expected_code):
     assert start_relaxed_catch_up(apply_rate).outcome.reason.code == expected_code
+
+
+def test_catch_up_that_an_operator_slows_is_not_reported_as_diverging():
+    cluster = start_relaxed_catch_up(1500)
+    cluster.changes["db-4"]["limited_by"] = Limit(LimitKind.SUSPENSION, 0.0)
+    cluster.run_for(0.1)
+    assert cluster.outcome.reason.code == "catch_up_throttled"
 
 
 @pytest.mark.parametrize(
