@@ -129,7 +129,7 @@ class DonorProxy:
 
     async def _forward_replies(self, server: PacketConnection, client: ThreadedSocket) -> None:
         generator, hasher, size, has_generated = FileGenerator(), blake3(), 0, False
-        write = client.write_bytes(b"")
+        write = client.queue_bytes(b"")
         while True:
             packets = [packet := _create_packet(payload := await server.read_packet())]
             if generator.record_packet(payload, packet):
@@ -143,8 +143,8 @@ class DonorProxy:
                 if len(packet.encoded) < MAX_DESCRIPTOR_SIZE:
                     client.queue_bytes(packet.encoded)
                 else:
-                    write, previous_write = client.write_bytes(packet.encoded), write
-                    await previous_write
+                    write, previous_write = client.queue_bytes(packet.encoded), write
+                    await asyncio.wrap_future(previous_write)
             if payload == _COMPLETE:
                 if has_generated:
                     await client.write_bytes(b"")

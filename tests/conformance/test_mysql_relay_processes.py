@@ -116,7 +116,8 @@ async def test_killed_workers_cost_no_clone_and_killed_members_only_their_own(my
         (await wait_for_children(first))[0].kill()
         tls_process, workers = await wait_for_children(second)
         for process in (tls_process, *workers):
-            process.suspend()
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
         second.find_process().kill()
         await wait_for_exits([tls_process, *workers])
 
