@@ -46,6 +46,26 @@ These turns lasted 0.3 s. The last two columns are the guard's shares of the ela
 On busy cores the cost is thus mostly the wait for a core, and real-time workers made that worse, because the kernel wakes the guard on their core.
 The waits include the guard's idle threads, which each call wakes too. With idle cores the running share should remain, which I could not measure.
 
+## The regression since 0.5.0
+
+On a quiet machine a replica of 0.5.0 applied 10,500 to 11,000 inserts/s, and one with the guard and the [log writer threads](../bugs/replication/log-writer-threads-deadlock.md) 7,900 to 8,300.
+Both add handoffs to each commit group. These turns of 0.25 s ran on tmpfs, on busy cores. "0.5.0" stands for no guard and no log writer threads.
+
+| `SCHED_BATCH` workers | Rate against 0.5.0, 26 turns |
+|---|---|
+| Both | 0.77 (0.68 to 0.99) |
+| Only the log writer threads; only the guard | 0.83; 0.77 |
+| Both, with `innodb_log_spin_cpu_pct_hwm` at 100; at 0 | 0.73; 0.75 |
+| Both, with groups that wait 1 ms for 24 transactions | 0.86 (0.68 to 1.09) |
+
+| `SCHED_RR` workers | Rate against both, 18 turns |
+|---|---|
+| 0.5.0 | 1.04 (1.00 to 1.09) |
+| Both, with those larger groups | 0.92 (0.77 to 1.02) |
+| Both, with `SCHED_RR` for four log threads too | 0.63 (0.28 to 0.93). The CPU time doubled, and a neighbor waited for 0.9 s. |
+
+With the real-time policy the two fixes thus cost 4%. Without the privilege the regression remains: no setting removed it, and the turns could not split it between its two causes.
+
 ## Encryption and TLS
 
 `perf` sampled an encrypted cluster for 12 s at 970 transactions/s. The clients used a Unix socket, and the replica TLS.
