@@ -26,3 +26,38 @@ No law left the databases idle cores.
 - **A link's capacity is not stored.** It belongs to a path, and the law finds it again in under a second.
 
 The three laws were last in commit 14d7cd3a.
+
+## Measurements
+
+The machine was shared, with load averages of 75 to 110, and each figure is from one run.
+
+`unshare -rn python -m benchmarks.relay.catch_up --duration 4` measures the catch-up's window alone. The proxy's own limit is 98 MB/s.
+
+| Link, MB/s | Proxy | Share of the limit | p99 of the queue, ms |
+|---|---|---|---|
+| 20 | No | 99% | 99.7 |
+| 3 | Yes | 95% | 1.4 |
+| 20 | Yes | 95% | 1.2 |
+| 60 | Yes | 88% | 0.6 |
+| 1,250 | Yes | 81% | 0.2 |
+
+**No latency target has been measured.** `benchmarks.reference link-recipient --size small` puts five hosts on four cores, so the CPU limited it and not the link.
+With the rates lowered to 30 and 50 transactions/s, two runs had p99 ratios of 2.0 to 4.8, also for the cluster whose links were not limited, and used 24 and 36% of the link.
+They preceded the last three corrections below. One run of `cpu-recipient`, on cores that other work saturated, was still cloning after 75 s.
+
+## What failed
+
+A trace of the grants in the second of those runs showed the last three.
+
+1. **A reserve on every host** slowed a recipient that had nothing to protect, and suspended starts on any busy machine. It now needs 5 writes/s on the host.
+2. **An equal division of the surplus** gave half of the budget to a member that only waited for its recipient's start, which then took 19 to 25 s. The surplus now scales what jobs request.
+3. **A duty cycle equal to the granted cores** assumed that a process computes whenever it runs. It now uses the process's measured CPU time.
+4. **A prior of 0.05 cores at 100 MB/s** outweighed a relay that really sent 8 MB/s for each core, and granted twice its budget. The weight is now 0.01 cores.
+   The same relay's waits for a CPU counted as waits for the link, so the status named the wrong resource. Only requested sleeps count now.
+
+## Open
+
+- Deletion keeps its own fixed rate, and is no job of the allocator.
+- A replica that acks or serves reads catches up unpaced, because a proxy would make its commits and readers depend on the agent.
+- The budget ignores a cgroup's CPU quota, a database that only serves reads, and the databases of another agent on the same cores unless this agent has a busy one too.
+- A comparison's step reads for up to 50 ms between two permits of the disk's limiter.
