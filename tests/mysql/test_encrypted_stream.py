@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.agent.instance.compression_sampler import MIN_SHARE, CompressionSampler
 from ackctl.engines.mysql.cloning import page_files
@@ -133,16 +134,24 @@ async def test_clone_under_writes_key_rotations_and_new_tables_is_accepted(clust
 async def test_redo_shrinks_and_no_file_of_a_relay_has_a_key_or_a_row(cluster):
     donor, recipient = await start_pair(cluster)
     await donor.execute_as_root(
-        "CREATE TABLE app.notes (id SERIAL, body LONGTEXT); "
-        "SET GLOBAL innodb_redo_log_capacity = 1 << 30, innodb_idle_flush_pct = 0, innodb_io_capacity = 100"
+        "SET GLOBAL innodb_redo_log_capacity = 1 << 30, innodb_idle_flush_pct = 0, "
+        "innodb_adaptive_flushing = OFF, innodb_max_dirty_pages_pct_lwm = 0; "
+        "CREATE TABLE app.notes (id SERIAL, body VARCHAR(6000)); "
+        "INSERT INTO app.notes (body) VALUES (''), (''), (''), (''); "
+        # These rows' pages stay dirty, so the checkpoint stays behind 20 MB of redo.
+        + "".join(
+            f"UPDATE app.notes SET body = REPEAT('secret row {index % 2}', 500); " for index in range(400)
+        )
+        + "DO 0"
     )
     keys = await fetch_stream_keys(donor.engine.get_clone_endpoint(), donor.address)
     assert REDO_SPACE_ID in keys
-    async with clone_through_chain(donor.engine, {recipient.engine: ()}, MIB) as chain:
+    async with clone_through_chain(donor.engine, {recipient.engine: ()}, MIB // 64) as chain:
         await recipient.wait_for_clone(lambda status: status.copied_bytes)
         for relay in (chain.source, *chain.members):
             assert int(Path(f"/proc/{relay.find_process().pid}/coredump_filter").read_text(), 16) == 0
-        await donor.execute_as_root("INSERT INTO app.notes (body) VALUES (REPEAT('secret row', 2000000))")
+        limits = replace(chain.source.read_settings().limits, version=(0, 1), max_rate=UNLIMITED_RATE)
+        await wait_until(lambda: chain.source.exchange_update(RelayUpdate(limits)))
         await get_result(recipient.engine.wait_for_exit())
         status = await wait_until(lambda: chain.source.exchange_update(RelayUpdate()))
     assert status.link_bytes < 6 * MIB
@@ -155,8 +164,8 @@ async def test_redo_shrinks_and_no_file_of_a_relay_has_a_key_or_a_row(cluster):
     for secret in (b"secret row", *secrets, *map(base64.b64encode, secrets), *map(binascii.hexlify, secrets)):
         assert secret not in content
     await recipient.start_process()
-    query = "SELECT COALESCE(SUM(body != REPEAT('secret row', 2000000)), 0) FROM app.notes"
-    assert await recipient.execute_as_root(query) == 0
+    query = "SELECT SUM(body = REPEAT('secret row 1', 500)) FROM app.notes"
+    assert await recipient.execute_as_root(query) == 4
 
 
 async def test_clone_continues_raw_with_an_event_if_the_donor_refuses_the_key_fetch(
