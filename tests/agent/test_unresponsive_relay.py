@@ -7,8 +7,10 @@ from unittest import mock
 import psutil
 import pytest
 
+from ackctl.agent.jobs.scheduler import Job, JobKind
 from ackctl.agent.provisioning import provisioner as provisioning
 from ackctl.agent.provisioning import recipient
+from ackctl.agent.resources.allocator import Demand, Priority
 from ackctl.engines.interface import CloneStatus
 from ackctl.protocol.configuration import CloneOrder
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample, ActivityState
@@ -18,6 +20,10 @@ from tests.agent.test_relay import MIB, NAMES, get_relays, start_chain
 from tests.support.agent_harness import PRIMARY, WAIT_TIMEOUT
 
 STALL_TIMEOUT = 60
+
+
+def create_job():
+    return Job(JobKind.MEMBER, Priority.NORMAL, Demand)
 
 
 @pytest.mark.parametrize(
@@ -35,10 +41,10 @@ async def test_clone_with_an_unresponsive_relay_is_stalled(monkeypatch, answers,
     monkeypatch.setattr(recipient, "time", clock, raising=False)
     monkeypatch.setattr(provisioning, "time", clock)
     order = CloneOrder(1, mock.Mock(), mock.Mock(), 1000, STALL_TIMEOUT, None)
-    attempt = provisioning.CloneAttempt(instance, order)
+    attempt = provisioning.CloneAttempt(instance, order, create_job())
     for _ in answers:
         clock.monotonic.return_value += STALL_TIMEOUT * 0.6
-        await attempt._chain.update_relay(1.0)
+        await attempt._chain.update_relay()
         attempt._publish_progress(ActivitySample(position=(1,), blocker="the donor's start of the page copy"))
     assert instance.publish_observation.call_args.kwargs["activities"][ActivityKind.CLONE].state is expected
 
@@ -117,7 +123,7 @@ async def test_clone_progresses_while_its_relay_delivers_bytes(monkeypatch, link
     monkeypatch.setattr(provisioning, "time", clock)
     monkeypatch.setattr(provisioning, "_is_copy_complete", lambda _: False)
     order = CloneOrder(1, mock.Mock(), mock.Mock(), 1000, STALL_TIMEOUT, None)
-    attempt = provisioning.CloneAttempt(instance, order)
+    attempt = provisioning.CloneAttempt(instance, order, create_job())
 
     async def poll_clone():
         clock.monotonic.return_value += STALL_TIMEOUT * 0.6
