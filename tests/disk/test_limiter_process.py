@@ -79,9 +79,12 @@ async def agent(tmp_path, counters_path):
     await harness.close()
 
 
-async def send_until_answered(connection, message, ensure_limiter):
+async def send_until_limited(connection, job, ensure_limiter):
     async with asyncio.timeout(WAIT_TIMEOUT):
-        while ensure_limiter() and not await connection.exchange_message(message, DiskReport):
+        while ensure_limiter():
+            report = await connection.exchange_message(job, DiskReport)
+            if report and report.is_limiting:
+                return
             await asyncio.sleep(0.01)
 
 
@@ -89,7 +92,7 @@ async def test_end_of_the_connection_resumes_the_process(ensure_limiter):
     with psutil.Popen(["sleep", "600"]) as process:
         try:
             connection = LimiterConnection(ensure_limiter())
-            await send_until_answered(
+            await send_until_limited(
                 connection, ProcessJob(process.pid, min_running_share=1e-9), ensure_limiter
             )
             await wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
