@@ -61,4 +61,5 @@ TLS to the local recipient stays, because the page stage carries keys in the cle
 `python -m benchmarks.relay.long_stream` repeats a small server's encrypted tablespaces under new names. Its default is 2 TB in 10,000 files.
 A run of 19 GB in 500 files was exact, at 203 to 251 MB/s in each tenth. With their children, the source rose from 308 MiB in the second tenth to 324, and the member from 277 to 286.
 Shared slots were 36 and 58 MiB of at most 170, and each child had 26 to 41 MiB of its own. That exceeds the earlier target of 256 MiB, which was for one process.
-A member's page check keeps a few bits for each page.
+A second run, of 24 GB in 1,000 files, was exact, but **failed** the test of flat memory (1.17 against 1.1). Its source rose in steps to 390 MiB and its member to 493, probably as the link buffers filled
+and late forks kept a copy of them. In both runs memory still crept by about 0.4 MiB/GB. I have not shown whether that is copy-on-write, which ends, or a leak. A member's page check keeps a few bits for each page.
