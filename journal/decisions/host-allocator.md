@@ -43,7 +43,7 @@ The machine was shared, with load averages of 75 to 110, and each figure is from
 
 **No latency target has been measured.** `benchmarks.reference link-recipient --size small` puts five hosts on four cores, so the CPU limited it and not the link.
 With the rates lowered to 30 and 50 transactions/s, two runs had p99 ratios of 2.0 to 4.8, also for the cluster whose links were not limited, and used 24 and 36% of the link.
-They preceded the last three corrections below. One run of `cpu-recipient`, on cores that other work saturated, was still cloning after 75 s.
+They preceded the last three corrections below. One run after those, beside other work on the same cores, started its recipients in 10 s instead of 19 to 25, but had ratios of 3.4 and 4.2 and used 16% of the link. One run of `cpu-recipient`, on cores that other work saturated, was still cloning after 75 s.
 
 ## What failed
 
