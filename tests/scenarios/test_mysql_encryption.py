@@ -107,8 +107,8 @@ def test_interrupted_clone_resumes_as_a_delta_across_a_master_key_rotation(start
         scenario.run_as_root(scenario.primary, f"INSERT INTO app.single_write VALUES ('{CARD_NUMBER}')")
         load_random_data(scenario)
         scenario.declare(replicas=2, max_clone_rate=CLONE_RATE)
-        # MySQL's own tablespaces no longer compress, so a full clone sends about 3 * DATA_SIZE.
-        assert not follow_clone(scenario, 1, 1.5 * DATA_SIZE).has_basis
+        # Only the random rows do not compress, so a full clone sends a little more than DATA_SIZE.
+        assert not follow_clone(scenario, 1, 0.6 * DATA_SIZE).has_basis
         recipient = scenario.experiment.select_name("recipient")
         with scenario.inject(faults.Kill(f"host:{recipient}")):
             assert list((scenario.fleet.get_instance(recipient).directory / "bases").rglob("blobs.ibd"))
@@ -116,7 +116,7 @@ def test_interrupted_clone_resumes_as_a_delta_across_a_master_key_rotation(start
             assert not find_files_with_text(scenario.fleet.directory, CARD_NUMBER)
 
         retry = follow_clone(scenario, 2)
-        assert retry.has_basis and retry.link_bytes < 2 * DATA_SIZE
+        assert retry.has_basis and retry.link_bytes < 0.75 * DATA_SIZE
         scenario.wait_until_ready()
         query = "CHECKSUM TABLE app.blobs, app.single_write"
         assert scenario.run_as_root(recipient, query) == scenario.run_as_root(scenario.primary, query)
