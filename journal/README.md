@@ -180,6 +180,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [With `autocommit = OFF`, a catch-up never ended](bugs/clones/agent-inherits-autocommit.md)
 - [A backup on the primary made a reused copy fail](bugs/clones/backup-discards-a-reused-copy.md)
 - [Batches differed from MySQL's applier on some tables](bugs/clones/batches-differ-on-table-shapes.md)
+- [A cancelled key fetch left a clone on its donor](bugs/clones/cancelled-key-fetch.md)
 - [A catch-up over a long round trip never ended](bugs/clones/catch-up-on-a-long-path.md)
 - [A needless clone started between two promotions](bugs/clones/clone-before-second-promotion.md)
 - [DROP TABLE and RENAME TABLE waited for a stalled clone](bugs/clones/clone-blocks-drop.md)

@@ -11,8 +11,8 @@ import os
 import socket
 import ssl
 import struct
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
 
 from ackctl.engines.clone_stream import (
     CloneEndpoint,
@@ -42,6 +42,8 @@ MAX_NETWORK_TIMEOUT = 2_000_000
 EXIT_TIMEOUT = 0.5
 KILL_TIMEOUT = 10.0
 KILL_INTERVAL = 0.01
+CANCELLATION_TIMEOUT = 1.0
+"""Seconds that a cancelled caller still waits for the donor. Its commands continue after that."""
 FILE_STAGE, PAGE_STAGE, REDO_STAGE = 2, 3, 4
 """The later two send pages and redo that were written during the clone, which no basis holds."""
 UNKNOWN_FILE = PageFile(0, 0, 0, 0)
@@ -62,6 +64,8 @@ _DATA_DESCRIPTOR = struct.Struct(">10xII12xI4xQ")
 """InnoDB's descriptor type, stage, file index, and the offset of the next data packet."""
 _FILE_TYPE, _DATA_TYPE = 4, 5
 
+ResultT = TypeVar("ResultT")
+
 
 class _File(NamedTuple):
     path: str
@@ -74,11 +78,12 @@ class MysqlDonorConnection:
         self.socket = data_connection.socket
         self._data_connection = data_connection
         self._ack_connection = ack_connection
+        self._last_commands: asyncio.Task[object] | None = None
 
     async def send_request(self, request: bytes) -> None:
         if not request.startswith(_ACK):
             self._data_connection.send_packet(request)
-        elif (reply := await self._ack_connection.run_command(request)) != _COMPLETE:
+        elif (reply := await self._run_shielded(self._ack_connection.run_command(request))) != _COMPLETE:
             raise CloneStreamError(f"the donor refused an ACK: {reply[5:].decode(errors='replace')}")
 
     async def close(self) -> None:
@@ -86,6 +91,24 @@ class MysqlDonorConnection:
 
         A session that only loses its connection archives redo and blocks DDL for 30 more minutes.
         """
+        await self._run_shielded(self._end_session())
+
+    async def _run_shielded(self, commands: Awaitable[ResultT]) -> ResultT:
+        """Run `commands` after the earlier ones. Cancelling them would lose a reply, or skip the KILL."""
+
+        async def run_commands(previous_task: asyncio.Task[object] | None) -> ResultT:
+            if previous_task:
+                await asyncio.wait([previous_task])
+            return await commands
+
+        self._last_commands = task = asyncio.create_task(run_commands(self._last_commands))
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            await asyncio.wait([task], timeout=CANCELLATION_TIMEOUT)
+            raise
+
+    async def _end_session(self) -> None:
         with contextlib.suppress(OSError, CloneStreamError):
             await self._ack_connection.run_command(_EXIT)
             await self._exit_clone()
@@ -125,11 +148,15 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
 
         async def open_connection() -> PacketConnection:
             connection = await log_in(address, tls, self.user, self.password.encode())
+            cleanup.callback(connection.socket.close)
             await connection.run_command(_COM_QUERY + statement)
             await connection.run_command(_COM_CLONE)
             return connection
 
-        return MysqlDonorConnection(await open_connection(), await open_connection())
+        with contextlib.ExitStack() as cleanup:
+            donor = MysqlDonorConnection(await open_connection(), await open_connection())
+            cleanup.pop_all()
+        return donor
 
     def parse_stream(self) -> StreamParser:
         files: dict[int, _File] = {}
