@@ -11,7 +11,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.resources.relay_process import RelayProcess, list_relays
+from ackctl.agent.resources.relay_process import ForkServer, RelayProcess, list_relays
 from ackctl.protocol.configuration import ChainMember, CloneChain
 from ackctl.protocol.observation import InstanceState
 from ackctl.relay.messages import (
@@ -97,10 +97,25 @@ async def test_relays_outlive_their_fork_server_which_the_next_clone_replaces(ag
     await agent.wait_for_state("orders-5", InstanceState.RUNNING)
 
 
-async def test_relay_that_is_not_forked_yet_counts_as_running_and_obeys_a_stop_request(agent, tmp_path):
+async def test_next_clone_resumes_a_suspended_fork_server(agent):
+    await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
+    fork_server = get_relays(agent, PRIMARY)[0].find_process().parent()
+    await assert_copies_complete(agent, NAMES)
+    fork_server.suspend()
+    try:
+        await agent.send_configuration("orders-5", provisioning=agent.create_clone_order())
+        await agent.wait_for_state("orders-5", InstanceState.RUNNING)
+    finally:
+        fork_server.resume()
+
+
+async def test_relay_that_is_not_forked_yet_counts_as_running_and_obeys_a_stop_request(
+    agent, tmp_path, monkeypatch
+):
     await start_chain(agent, 6 * MIB, max_rate=MIB // 8)
     [source], relay = get_relays(agent, PRIMARY), RelayProcess(tmp_path, "source-late")
     fork_server = source.find_process().parent()
+    monkeypatch.setattr(ForkServer, "_resume_process", lambda self: None)
     fork_server.suspend()
     try:
         credentials = (source.directory / CREDENTIALS_FILE).read_text()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -63,9 +64,11 @@ class ForkServer:
 
     def __init__(self) -> None:
         self._requests: socket.socket | None = None
+        self._child: subprocess.Popen[bytes] | None = None
 
     def request_relay(self, descriptors: list[int]) -> None:
         """This does not wait for the fork."""
+        self._resume_process()
         if self._requests is not None:
             with contextlib.suppress(ConnectionError):
                 socket.send_fds(self._requests, [b"\n"], descriptors)
@@ -75,11 +78,16 @@ class ForkServer:
         self._requests = self._start_process()
         socket.send_fds(self._requests, [b"\n"], descriptors)
 
+    def _resume_process(self) -> None:
+        """A suspended process would accept every request, and fail every later clone of this host."""
+        if self._child:
+            self._child.send_signal(signal.SIGCONT)
+
     def _start_process(self) -> socket.socket:
         requests, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         requests.setblocking(False)
         with server_end:
-            child = subprocess.Popen(
+            self._child = child = subprocess.Popen(
                 RELAY_COMMAND,
                 cwd="/",
                 env=os.environ | {"GLIBC_TUNABLES": ALLOCATOR_TUNABLES},
