@@ -35,6 +35,13 @@ async def test_check_is_suspended_in_part_and_finishes(instance):
     assert await find_clone_damage(instance) is None
 
 
+async def test_check_that_is_killed_counts_as_damage(instance):
+    instance.pacing.is_paced.return_value = False
+    instance.pacing.open_job().__enter__().grant = Grant(core_count=1)
+    instance.engine.get_clone_check_command.return_value = ["sh", "-c", "kill -KILL $$"]
+    assert await find_clone_damage(instance) == "its check ended with exit_code=-9"
+
+
 @pytest.mark.parametrize("is_check", [True, False])
 async def test_next_agent_kills_a_suspended_check_and_no_other_process(instance, tmp_path, is_check):
     command = ["sleep", "600"]
