@@ -61,3 +61,14 @@ A trace of the grants in the second of those runs showed the last three.
 - A replica that acks or serves reads catches up unpaced, because a proxy would make its commits and readers depend on the agent.
 - The budget ignores a cgroup's CPU quota, a database that only serves reads, and the databases of another agent on the same cores unless this agent has a busy one too.
 - A comparison's step reads for up to 50 ms between two permits of the disk's limiter.
+
+## Small chunks under a CPU budget
+
+On recipients with 2 cores, a reference copy ran at 14 MB/s of data and 3.5 MB/s on the link, limited by the CPU. A member used 0.47 cores, or 33 s/GB against the codec's 4.
+Two thirds were its event loop, which handled chunks of 4 KiB: a lower grant made smaller chunks, which lowered the next grant.
+A chunk now has up to 4 ms of the rate, or 32 KiB, while the link does not limit it. In one run each of `benchmarks.relay.pacer`:
+
+| Link, cap, MB/s | Sender's cores before, after | Queue's p99 before, after, ms |
+|---|---|---|
+| 200, 10 | 0.32, 0.18 | 0.01, 0.01 |
+| 40, 40 | 0.43, 0.44 | 0.03, 0.22 |

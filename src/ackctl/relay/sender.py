@@ -19,6 +19,9 @@ CAP_BURST_DURATION = 0.03
 """A delayed sender makes up for at most this, so no second exceeds the cap by more than 3%."""
 MIN_CHUNK_SIZE = 4096
 """Each chunk wakes every relay of the chain."""
+UNCONGESTED_CHUNK_SIZE = 32 * 1024
+UNCONGESTED_STEP_DURATION = 0.004
+"""While the link does not limit the rate, a chunk has the lower of that size and this many seconds."""
 STEP_DURATION = 0.0005
 """One chunk occupies the link for about this long, and an ack can wait that long behind it."""
 LINK_BURST_DURATION = 0.002
@@ -111,6 +114,8 @@ class PacedSender:
             now, max_rate, rate = monotonic(), self._get_max_rate(), self.get_rate_limit()
             cap_burst_size = max(1.0, max_rate * CAP_BURST_DURATION)
             min_size = max(MIN_CHUNK_SIZE, rate * STEP_DURATION / 2)
+            if rate >= max_rate:
+                min_size = max(min_size, min(UNCONGESTED_CHUNK_SIZE, rate * UNCONGESTED_STEP_DURATION))
             min_size = max(1.0, min(min_size, cap_burst_size / 2, MAX_CHUNK_SIZE))
             size = cap_size = self._cap_bucket.refill_tokens(max_rate, cap_burst_size, now)
             # At the cap the link has headroom, so a sender that has waited for a CPU may catch up.
@@ -122,7 +127,7 @@ class PacedSender:
             if self._controller and self._path and self._is_window_full(self._controller, self._path, now):
                 size = 0
             if size >= min_size:
-                return int(min(size, max(MIN_CHUNK_SIZE, rate * STEP_DURATION), MAX_CHUNK_SIZE))
+                return int(min(size, max(MIN_CHUNK_SIZE, min_size, rate * STEP_DURATION), MAX_CHUNK_SIZE))
             delay = min(max(STEP_DURATION, (min_size - size) / rate), WINDOW_DURATION)
             if cap_size < min_size:
                 await _sleep_precisely(delay)
