@@ -159,6 +159,7 @@ def test_a_catch_up_gets_the_rate_that_it_needs_to_finish():
         (HostLoad(8, 7.0, 50e6, 0, 50e6), JobLoad(0.5, 40e6), Limit(LimitKind.LINK, 35e6, "db-2")),
         (HostLoad(8, 7.0), JobLoad(0.5, 40e6, link_wait_share=0.8), Limit(LimitKind.LINK, 40e6, "db-2")),
         (HostLoad(8, 7.0), JobLoad(0.5, 40e6, disk_wait_share=0.8), Limit(LimitKind.DISK, 90e6, "db-2")),
+        (HostLoad(4, 0.1), JobLoad(0.25, 150e3, disk_wait_share=0.9), Limit(LimitKind.DISK, 90e6, "db-2")),
     ],
 )
 def test_the_grant_names_what_limits_the_job(host, load, expected_limit):

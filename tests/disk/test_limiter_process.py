@@ -15,9 +15,12 @@ from ackctl.agent.provisioning import disk_pacing
 from ackctl.agent.provisioning.process_pacer import PROGRESS_INTERVAL, CatchUpProgress
 from ackctl.agent.resources import disk_limiters
 from ackctl.engines.disk import write_behind
+from ackctl.engines.disk.capacity_file import load_capacity
 from ackctl.engines.disk.client import DiskClient, LimiterConnection
 from ackctl.engines.disk.messages import MIN_RUNNING_SHARE, Direction, DiskCapacity, DiskReport, ProcessJob
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.pacing import DeclaredCapacity, LimitKind
 from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT, AgentHarness
 
 LIMITER_SCRIPT = """
@@ -155,6 +158,36 @@ async def test_recovery_is_suspended_and_outlives_its_limiter(agent, counters_pa
         limiter.kill()
 
     await agent.wait_for_state(REPLICA, InstanceState.RUNNING)
+
+
+async def test_suspended_recovery_reports_the_disk_as_its_limit(agent, monkeypatch):
+    await agent.bootstrap_primary()
+    monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", 0)
+    agent.host.jobs.declared_capacity = DeclaredCapacity(disk_bandwidth=10**6)
+    agent.engine_settings = replace(agent.engine_settings, recovery_time=3600.0)
+    await agent.send_configuration(REPLICA, provisioning=agent.create_clone_order())
+    await agent.wait_until(
+        REPLICA,
+        lambda seen: (
+            seen.provisioning_phase is ProvisioningPhase.RECOVERING
+            and seen.limited_by
+            and (seen.limited_by.kind, seen.limited_by.instance) == (LimitKind.DISK, REPLICA)
+        ),
+    )
+
+    monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", 1000)
+    await agent.wait_until(
+        REPLICA, lambda seen: not seen.limited_by or seen.limited_by.kind != LimitKind.DISK
+    )
+
+
+@pytest.mark.parametrize("value", ["1", "-5", "1e308", '"fast"'])
+@pytest.mark.parametrize("name", DiskCapacity.__struct_fields__)
+def test_implausible_stored_capacity_is_learned_again(tmp_path, name, value):
+    (path := tmp_path / "capacity.json").write_text(f'{{"{name}": {value}}}')
+    assert load_capacity(path) == DiskCapacity()
+    path.write_text(f'{{"{name}": 2e6}}')
+    assert load_capacity(path) == DiskCapacity(**{name: 2e6})
 
 
 async def test_write_behind_covers_only_files_that_are_open_for_writing(tmp_path, monkeypatch):

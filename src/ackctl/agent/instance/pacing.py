@@ -16,8 +16,9 @@ from ackctl.agent.settings import AgentSettings
 from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.configuration import CloneOrder, PrimaryRole
 from ackctl.protocol.observation import Observation
-from ackctl.protocol.pacing import Limit, PacingMode, PacingOverride
+from ackctl.protocol.pacing import Limit, LimitKind, PacingMode, PacingOverride
 from ackctl.protocol.recovery.rows import get_own_rows
+from ackctl.protocol.throttle import THROTTLE_KINDS
 
 WRITE_STATE_PATH = "/v1/instances/{instance}/latency-verdict"
 """Agents of 0.5.0 serve and request the fields of `WriteState` under this name."""
@@ -48,6 +49,8 @@ class InstancePacing:
         """Of the cluster's primary. It is current only while the instance has a job."""
         self.device_rate = 0.0
         """The bytes per second of all processes on the disk, while its limiter runs."""
+        self.is_process_disk_limited = False
+        """The disk's limiter suspends a process of the instance, which reports no waits of its own."""
         self._state_file = state_file
         self._settings = settings
         self._peers = peers
@@ -85,7 +88,10 @@ class InstancePacing:
 
     def get_limit(self) -> Limit | None:
         """Return that of the newest job."""
-        return (self._jobs[-1].chain_limit or self._jobs[-1].grant.limit) if self._jobs else None
+        limit = (self._jobs[-1].chain_limit or self._jobs[-1].grant.limit) if self._jobs else None
+        if self.is_process_disk_limited and not (limit and limit.kind in THROTTLE_KINDS):
+            return Limit(LimitKind.DISK, self.device_rate, self._state_file.current.configuration.instance)
+        return limit
 
     def get_served_write_rate(self) -> float:
         """Return the transactions per second of the instance, or 0 if no commit or reader depends on them."""

@@ -61,7 +61,10 @@ class ProcessPacer:
                     self._process.resume()
                     await asyncio.sleep(DUTY_CYCLE_PERIOD * job.max_running_share)
                     return
-                if await self._connection.exchange_message(job, DiskReport) is None:
+                report = await self._connection.exchange_message(job, DiskReport)
+                is_limited = report is not None and report.is_limiting and not job.has_permits
+                self._instance.pacing.is_process_disk_limited = is_limited
+                if report is None:
                     self._process.resume()
         await asyncio.sleep(POLL_INTERVAL)
 
@@ -69,6 +72,7 @@ class ProcessPacer:
         """The limiter also resumes the process when the connection ends, unless it has been killed."""
         self._connection.close()
         if self._process:
+            self._instance.pacing.is_process_disk_limited = False
             with contextlib.suppress(psutil.Error, OSError):
                 self._process.resume()
             self._process = None

@@ -32,6 +32,8 @@ PRIOR_RATE_PER_CORE = 100e6
 SUSPENDED_RATE = 1.0
 """Each sender raises this to its own minimum."""
 MIN_LIMITING_WAIT_SHARE = 0.25
+MIN_DOMINANT_WAIT_SHARE = 0.5
+"""A job that waits this much below its granted rate is not limited by the CPU, whatever cores it uses."""
 MIN_LIMITING_RATE_SHARE = 0.75
 
 
@@ -168,7 +170,8 @@ def _create_shared_grant(host: HostLoad, demand: Demand, core_count: float, link
     load, core_count = demand.load, max(MIN_JOB_CORE_COUNT if host.needs_idle_cores else 1.0, core_count)
     rate, kind = _select_rate(host, demand, core_count, link_rate)
     used_share = load.rate / rate
-    if kind is LimitKind.CPU and host.needs_idle_cores:
+    is_mostly_waiting = max(load.disk_wait_share, load.link_wait_share) >= MIN_DOMINANT_WAIT_SHARE
+    if kind is LimitKind.CPU and host.needs_idle_cores and not is_mostly_waiting:
         used_share = max(used_share, load.core_count / core_count)
     limit = _find_limit(host, demand, kind if used_share >= MIN_LIMITING_RATE_SHARE else None, rate)
     return Grant(rate=rate if math.isfinite(rate) else None, core_count=core_count, limit=limit)
