@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import subprocess
 import sys
@@ -11,17 +12,18 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from ackctl.agent.provisioning import disk_pacing
+from ackctl.agent.provisioning import disk_pacing, start_pacer
 from ackctl.agent.provisioning.process_pacer import PROGRESS_INTERVAL, CatchUpProgress
 from ackctl.agent.resources import disk_limiters
 from ackctl.engines.disk import write_behind
 from ackctl.engines.disk.capacity_file import load_capacity
 from ackctl.engines.disk.client import DiskClient, LimiterConnection
 from ackctl.engines.disk.messages import MIN_RUNNING_SHARE, Direction, DiskCapacity, DiskReport, ProcessJob
+from ackctl.protocol.configuration import FENCED_ROLE, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.pacing import DeclaredCapacity, LimitKind
-from tests.support.agent_harness import PRIMARY, REPLICA, WAIT_TIMEOUT, AgentHarness
+from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA, WAIT_TIMEOUT, AgentHarness
 
 LIMITER_SCRIPT = """
 import pathlib, runpy, sys
@@ -179,6 +181,26 @@ async def test_suspended_recovery_reports_the_disk_as_its_limit(agent, monkeypat
     await agent.wait_until(
         REPLICA, lambda seen: not seen.limited_by or seen.limited_by.kind != LimitKind.DISK
     )
+
+
+async def test_catch_up_is_released_when_it_acks_or_is_fenced(agent, monkeypatch):
+    monkeypatch.setattr(start_pacer, "FIRST_FENCE_DURATION", 3600.0)
+    await agent.create_cluster(REPLICA)
+    await agent.confirm_configuration(SECOND_REPLICA, provisioning=agent.create_clone_order())
+    await agent.change_role(PRIMARY, allowed_replicas=frozenset({REPLICA, SECOND_REPLICA}))
+    agent.host.jobs.declared_capacity = DeclaredCapacity(disk_bandwidth=10**6)
+    engine, source = agent.host.instances[SECOND_REPLICA].engine, agent.get_peer(PRIMARY)
+    process, marker_path = engine.find_process(), engine.context.runtime_directory / start_pacer.MARKER_FILE
+    for role in (FENCED_ROLE, ReplicaRole(source, acking=True)):
+        monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", math.inf)
+        await wait_until(lambda: not marker_path.exists())
+        await agent.confirm_role(SECOND_REPLICA, ReplicaRole(source))
+        monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", 0)
+        await wait_until(lambda: marker_path.exists() and process.status() == psutil.STATUS_STOPPED)
+
+        await agent.confirm_role(SECOND_REPLICA, role)
+
+        await wait_until(lambda: not marker_path.exists() and process.status() != psutil.STATUS_STOPPED)
 
 
 @pytest.mark.parametrize("value", ["1", "-5", "1e308", '"fast"'])

@@ -15,7 +15,7 @@ from ackctl.agent.jobs.scheduler import JobKind
 from ackctl.agent.provisioning.process_pacer import CatchUpProgress, ProcessPacer
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.engines.disk.messages import ProcessJob
-from ackctl.protocol.configuration import CloneOrder, Lifecycle, ReplicaRole
+from ackctl.protocol.configuration import FENCED_ROLE, CloneOrder, Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
 PHASE_POLL_INTERVAL = 0.25
@@ -48,6 +48,7 @@ async def pace_first_start(instance: Instance) -> None:
                     await pacer.pace_process(ProcessJob(process.pid, has_permits=True) if process else None)
             elif _is_catching_up(instance, fence_deadline):
                 await _pace_catch_up(instance, pacer, progress, fence_deadline)
+                fence_deadline = 0.0
             else:
                 await asyncio.sleep(PHASE_POLL_INTERVAL)
 
@@ -80,6 +81,8 @@ async def _pace_catch_up(
     instance: Instance, pacer: ProcessPacer, progress: CatchUpProgress, fence_deadline: float
 ) -> None:
     while _is_catching_up(instance, fence_deadline):
+        if instance.state_file.current.configuration.role != FENCED_ROLE:
+            fence_deadline = 0.0  # The next fence is that of a failover.
         progress.add_lag(instance.observation.lag_seconds if instance.observation else None, time.monotonic())
         process, share = instance.engine.find_process(), progress.min_running_share
         await pacer.pace_process(ProcessJob(process.pid, min_running_share=share) if process else None)
