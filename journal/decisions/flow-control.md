@@ -38,3 +38,12 @@ My first estimate added 3 s for the detection to the backlog, and said 10 s for 
 `binlog_group_commit_sync_delay` is global, and outlives its session. A cap alone leaves a cluster throttled after its peak, and a hot row then gets four commits a second.
 A helper process could be killed with the agent. The guard cannot, because its death kills the server, so the guard resets a delay that has not been renewed for 3 s.
 A server without the current guard gets no delay, and its status says so.
+
+## Replicas whose backlog bounds nothing
+
+The first version followed every acker, although the estimate counted only the promotable ones. A diverged acker that kept up then prevented any delay,
+and a slow one caused a delay for a failover that it could not take. Only the record knows of a defect, so `PrimaryRole.unpromotable_replicas` names them.
+It is unset without a limit, so no other primary gets a new version for it.
+
+The rate's 10 s window also included the time for which an applier had stopped. The rate then fell toward zero, and the limit on commits with it.
+An applier with an error now reports no backlog, and one without progress for 1 s reports no rate.

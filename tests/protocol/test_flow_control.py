@@ -5,12 +5,16 @@ from collections import deque
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 
 from ackctl.agent.replica.backlog_meter import BacklogMeter
+from ackctl.protocol import commands
 from ackctl.protocol.backlog import Backlog, select_failover_backlogs
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
 from ackctl.protocol.node.flow_control import compute_next_delay, compute_rate_limit
+from ackctl.protocol.verification import VerificationState
+from tests.protocol.test_verification import ComparedCluster
 
 STEP, REPORT_AGE, COMMIT_DURATION = 0.25, 1.0, 0.002
 APPLY_RATE = 6000
@@ -83,3 +87,41 @@ def test_meter_measures_only_an_applier_at_its_limit():
     assert measure_backlog(8, 1020, lag=4) == Backlog(4)
     assert measure_backlog(9, 1520, lag=5) == Backlog(10, 500)
     assert measure_backlog(10, 2020, lag=None) is None
+
+
+def measure_backlogs(samples):
+    """`samples` has the applied count and the applier's error at intervals of `STEP`."""
+    meter = BacklogMeter()
+    return [
+        meter.measure_backlog(
+            SimpleNamespace(
+                applied_set=create_set(applied_count),
+                held_set=create_set(100_000),
+                activities={ActivityKind.APPLY: ActivitySample(error=error)},
+            ),
+            2.0,
+            index * STEP,
+        )
+        for index, (applied_count, error) in enumerate(samples)
+    ]
+
+
+def test_stopped_applier_reports_no_backlog():
+    backlogs = measure_backlogs([(1000, None), (2000, None), (3000, None), (3000, "the applier is stopped")])
+    assert backlogs[2].apply_rate == 4000 and backlogs[3] is None
+
+
+def test_stall_of_the_applier_does_not_count_as_its_rate():
+    applied_counts = [1000, 2000, *[3000] * 20, 4000, 5000, 6000]
+    backlogs = measure_backlogs((applied_count, None) for applied_count in applied_counts)
+    assert {backlog.apply_rate for backlog in backlogs[6:22]} == {0}
+    assert backlogs[-1].apply_rate == 4000
+
+
+@pytest.mark.parametrize(("max_failover_lag", "expected_names"), [(30.0, {"db-3"}), (UNSET, UNSET)])
+def test_primary_with_a_limit_is_told_of_a_diverged_acker(max_failover_lag, expected_names):
+    cluster = ComparedCluster("a1 b1 c1", ack_count=2, max_failover_lag=max_failover_lag)
+    cluster.results["db-3"] = VerificationState.DIFFERENT
+    cluster.run_command(commands.request_verification, frozenset(), cluster.now)
+    assert cluster.record.instances["db-3"].rows.difference
+    assert cluster.record.primary_role.unpromotable_replicas == expected_names

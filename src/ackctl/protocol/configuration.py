@@ -136,6 +136,8 @@ class PrimaryRole(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     abandoned_set: GtidSet | UnsetType = UNSET
     """The unreadable backlog whose loss an operator has accepted. The agent discards it."""
     max_failover_lag: float | UnsetType = UNSET
+    unpromotable_replicas: frozenset[str] | UnsetType = UNSET
+    """With `max_failover_lag`: the replicas whose backlog does not bound a failover."""
 
     def abandons(self, backlog: GtidSet) -> bool:
         """The planner's sets omit no-ops, which the primary commits again."""

@@ -49,6 +49,7 @@ class FlowController:
             (progress.held_set, progress.backlog)
             for name, progress in self._instance.host.leases.get_replica_progress(self._instance.name).items()
             if name in role.allowed_replicas
+            and name not in (role.unpromotable_replicas or ())
             and math.isfinite(progress.granted_at)
             and progress.answer_delay < MAX_REPORT_SKEW
             and progress.backlog
@@ -56,7 +57,7 @@ class FlowController:
         backlogs = select_failover_backlogs(ackers, status.applied_set, self._peak_rate)
         rate_limit = compute_rate_limit(backlogs, role.max_failover_lag)
         delay = compute_next_delay(self.delay, commit_rate, rate_limit, role.commit_timeout)
-        if delay and not self._error and now - self._reported_at >= NOTICE_INTERVAL:
+        if delay and self.delay and now - self._reported_at >= NOTICE_INTERVAL:
             self._reported_at = now
             self._instance.add_notice(
                 "commits_delayed",

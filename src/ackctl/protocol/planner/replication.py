@@ -1,10 +1,11 @@
 """Rule 8: admit replicas, attach them to the primary, and follow their catch-up."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.defects import DefectKind
-from ackctl.protocol.eligibility import may_serve
+from ackctl.protocol.eligibility import may_promote, may_serve
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.decisions import Decision, Decisions
@@ -122,10 +123,12 @@ def plan_settings(
             passed_barrier = record.durability.passed_barrier
         elif primary.configuration.version == observation.released_at:
             yield RequestBarrier()
+    unpromotable_replicas = frozenset(replica.name for replica in view.replicas if not may_promote(replica))
     desired_role = replace(
         role,
         commit_timeout=record.spec.commit_timeout,
         max_failover_lag=record.spec.max_failover_lag,
+        unpromotable_replicas=(record.spec.max_failover_lag and unpromotable_replicas) or UNSET,
         is_donor=primary.name in view.get_donor_names(),
         passed_barrier=passed_barrier,
         no_op_set=record.no_op_set,

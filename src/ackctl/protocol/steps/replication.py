@@ -270,6 +270,7 @@ class ConfigurePrimary(Step, frozen=True):
             now,
             commit_timeout=self.role.commit_timeout,
             max_failover_lag=self.role.max_failover_lag,
+            unpromotable_replicas=self.role.unpromotable_replicas,
             is_donor=self.role.is_donor,
             no_op_set=self.role.no_op_set,
             passed_barrier=self.role.passed_barrier,

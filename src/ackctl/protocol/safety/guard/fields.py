@@ -163,6 +163,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "ack_count": STEP,  # Rule 7
         "commit_timeout": STEP,  # Policy
         "max_failover_lag": STEP,  # Policy
+        "unpromotable_replicas": STEP,  # Policy
         "write_mode": STEP,  # Rule 12
         "allowed_replicas": STEP,  # Rule 8
         "retains_logs": STEP,  # Policy

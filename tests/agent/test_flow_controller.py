@@ -1,0 +1,52 @@
+"""The reports that a primary's agent follows, and the event that it reports."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec import UNSET
+
+from ackctl.agent.primary.flow_controller import FlowController
+from ackctl.engines.interface import EngineError
+from ackctl.protocol.backlog import Backlog
+from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.node.lease import ReplicaProgress
+
+BACKLOGS = {"current": Backlog(0), "slow": Backlog(60, apply_rate=100)}
+
+
+async def run_peak(unpromotable_replicas, engine_error=None):
+    """Return the delay and the number of events after 5 s at 1,000 commits/s."""
+    instance = Mock(engine=AsyncMock())
+    instance.engine.set_commit_delay.side_effect = engine_error
+    role = PrimaryRole(
+        ack_count=1,
+        commit_timeout=10,
+        allowed_replicas=frozenset(BACKLOGS),
+        max_failover_lag=10,
+        unpromotable_replicas=unpromotable_replicas,
+    )
+    controller = FlowController(instance)
+    for now in range(1, 7):
+        committed_set = GtidSet.parse(f"a:1-{1000 * now}")
+        instance.host.leases.get_replica_progress.return_value = {
+            name: ReplicaProgress(granted_at=now, held_set=committed_set, backlog=backlog)
+            for name, backlog in BACKLOGS.items()
+        }
+        controller.adjust_delay(role, Mock(applied_set=committed_set), now)
+        await asyncio.sleep(0)
+    return controller.delay, instance.add_notice.call_count
+
+
+@pytest.mark.parametrize(
+    ("unpromotable_replicas", "is_delayed"),
+    [(UNSET, False), (frozenset({"current"}), True), (frozenset(BACKLOGS), False)],
+)
+async def test_only_promotable_ackers_decide_the_delay(unpromotable_replicas, is_delayed):
+    delay, event_count = await run_peak(unpromotable_replicas)
+    assert (delay > 0, event_count) == (is_delayed, int(is_delayed))
+
+
+async def test_delay_that_the_engine_refuses_is_not_reported():
+    assert await run_peak(frozenset({"current"}), EngineError("mysqld lacks the guard")) == (0, 0)
