@@ -128,6 +128,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [After `DROP DATABASE ackctl`, no new primary opened its gate](bugs/acks/dropped-marker-table.md)
 - [An acker's failures were cleared before it had acked](bugs/acks/early-connection-clears-ack-failures.md)
 - [A failed acker that still ran was not replaced](bugs/acks/failed-acker-not-replaced.md)
+- [A stored raise of K reached the primary after its ackers had failed](bugs/acks/late-raise-closes-the-gate.md)
 - [A long read of root interrupted a release of commits](bugs/acks/long-read-interrupts-a-release.md)
 - [The loss of a required acker fails writes (open)](bugs/acks/lost-acker-fails-writes.md)
 - [A link that failed inside an ack stopped all writes](bugs/acks/partial-ack-stops-writes.md)
