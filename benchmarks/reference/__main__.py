@@ -76,6 +76,8 @@ def measure_case(options: argparse.Namespace, parameters: Parameters) -> int:
     finally:
         for path in ROOT_DIRECTORY.glob("*/state/instances/*/run/*.log"):
             shutil.copy(path, options.output / f"{path.parents[1].name}.{path.name}")
+        for path in ROOT_DIRECTORY.glob("*/state/disks/*.log"):
+            shutil.copy(path, options.output / f"{path.parents[2].name}.disk.log")
     title = " ".join([options.case, options.size, options.product or "this checkout", *options.set])
     # Unlike msgspec, json keeps the infinite latency of a failed write.
     (options.output / "result.json").write_text(json.dumps({"title": title} | result, indent=1))

@@ -46,7 +46,7 @@ def test_ready_at_an_older_generation_or_a_missing_cluster_is_not_complete(creat
 def test_wait_outlasts_an_outage_and_a_brief_block_and_shows_clone_progress(create_client, capsys):
     client = create_client([RESIZING], *[OUTAGE] * 30, *[[BLOCKED]] * 5, [READY])
     assert wait_until_ready(client, TARGET, None) == [READY]
-    progress = "25% of 2TB at 200MB/s, 70GB sent as a delta at 30MB/s, 2h5m left"
+    progress = "25% of 2TB at 200MB/s, 70GB sent as a delta at 30MB/s, limited by the disk of db-4, 2h5m left"
     assert f"payments-4: cloning from payments-2, {progress}" in capsys.readouterr().err
 
 

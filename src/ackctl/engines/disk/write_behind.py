@@ -7,11 +7,12 @@ import stat
 import threading
 from collections.abc import Callable
 from pathlib import Path
-from time import monotonic
+from time import monotonic, thread_time
 
 POLL_INTERVAL = 0.003
 MIN_SCAN_INTERVAL = 0.02
-MAX_SCAN_SHARE = 0.02
+MAX_SCAN_SHARE = 0.1
+"""Of a core. A new file collects dirty pages until the next scan, as a clone's redo does at its full rate."""
 MAX_FILE_COUNT = 64
 """A server opens its logs first. Without direct I/O, it can have thousands of other buffered files."""
 _SYNC_FILE_RANGE_WRITE = 2
@@ -48,8 +49,9 @@ class WriteBehind:
                 for descriptor in filter(None, self._descriptors.values()):
                     _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
                 if (now := monotonic()) >= scan_at:
+                    start_seconds = thread_time()
                     self._replace_descriptors(self._open_files())
-                    scan_at = now + max(MIN_SCAN_INTERVAL, (monotonic() - now) / MAX_SCAN_SHARE)
+                    scan_at = now + max(MIN_SCAN_INTERVAL, (thread_time() - start_seconds) / MAX_SCAN_SHARE)
         self._replace_descriptors({})
 
     def _replace_descriptors(self, descriptors: dict[tuple[str, int], int | None]) -> None:
