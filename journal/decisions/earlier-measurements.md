@@ -890,3 +890,50 @@ The target is 5 s, and no write failed.
 |---|---|---|---|---|---|
 | MySQL 8.4, six servers on one disk | 0.6 GB | 30 | 3.4, 4.2, 3.1 | 8.2 | **14**, **55**, **77** |
 | Simulator | 0.4 GB | 20 | 1.4, 1.0, 1.0 | 5.0 | **6.9**, 3.4, 3.2 |
+
+## Growths of 0.5.0
+
+### Scale-up on a shared disk in 0.5.0
+
+These figures are from the scenario `shared-disk` in the benchmarks of 0.5.0. The [reference workload](../../docs/development/reference-workload.md) has replaced it.
+
+MySQL 8.4 grows from 2 to 4 replicas at K=1. The data is 3 GiB of empty pages, which each recipient can write at 256 MiB/s. In the first case, all servers share ext4 on a loop device that the kernel
+limits to 200 MiB/s each way. The load's writes take about 80 MiB/s of that. The other cases use tmpfs, and the last has 2 GiB.
+They ran side by side on 10, 6 and 8 cores of one 32-core machine, and alternated with a build without the [Tail controller](../../docs/clones.md#pacing).
+
+| Case | Tail | Time, s | p99 before, ms | Ratio | Worst 5 s ratio | Longest stall, ms | Failed writes |
+|---|---|---|---|---|---|---|---|
+| Saturated disk | With | 127, 159, 132 | 35, 22, 56 | **72**, **206**, **117** | **77**, **228**, **124** | 391, 602, 492 | 0 |
+| | Without | 84, 84, 88 | 86, 35, 26 | **114**, **infinite**, **infinite** | **115**, **infinite**, **infinite** | 593, 513, 491 | 0, **510**, **190** |
+| No disk limit | With | 27, 29, 29 | 4.3, 4.8, 4.6 | **1.68**, **1.36**, **1.30** | **2.04**, 1.75, 1.69 | 11, 12, 9 | 0 |
+| | Without | 29, 21, 23 | 5.3, 4.4, 4.8 | **1.82**, **1.36**, **1.43** | **2.20**, 1.49, 1.60 | 16, 9, 15 | 0 |
+| Emulated steal of 15% | With | 23, 22, 20 | 24, 22, 21 | **1.46**, **1.85**, **1.43** | 1.92, **2.83**, **2.21** | 57, 49, 74 | 0 |
+| | Without | 26, 18, 20 | 27, 31, 42 | 0.92, 0.80, **25** | 1.33, 0.99, **28** | 36, 35, 130 | 0 |
+
+**A clone that can saturate the primary's disk breaks the bound of twice the baseline.** With Tail, p99 exceeded 1 s for 9 to 23 s of the copy, and reached 2.8 to 7.0 s.
+It then returned to about its baseline, except for probes of up to 0.9 s. Without Tail, p99 rose to 10 s and stayed high until the copy ended.
+In one of three further runs with Tail, on a busier machine, **769 writes failed**.
+
+### Scale-up on a full link in 0.5.0
+
+```sh
+python -m benchmarks.relay full-link six-catch-ups
+python -m benchmarks.relay standing-queue --set write_rate=1000 link_bandwidth=6291456
+unshare -rn python -m benchmarks.relay full-link --set engine=mysql write_rate=500
+unshare -rn python -m benchmarks.relay.pacer --link 40 --cap 40
+```
+
+The cap equals the link, every donor is on the commit path, and T is 20 s. All processes, the load included, shared 8 cores of a busy 32-core machine, on tmpfs.
+No write failed in a finished run. Each simulator case ran three times, amid steal, and **one run of each did not end within 80 s**, including its setup.
+
+| Case | p99 before, ms | Ratio | Worst 5 s ratio | Longest stall, ms | Time / T | Share of the link, % |
+|---|---|---|---|---|---|---|
+| MySQL, 2 to 4 replicas at K=2, 40 MiB/s, 500 writes/s, random rows | 5.7, 5.7, 5.6 | **1.45**, **1.34**, 1.15 | 1.81, 1.70, 1.34 | 13, 11, 21 | 1.28, 1.32, 1.21 | 90, 85, 90 |
+| Simulator, the same with 2,000 writes/s | 10.3, 4.1 | 0.81, 1.16 | 0.99, 1.24 | 15, 9 | 1.61, 1.41 | **65**, **75** |
+| Simulator, 3 to 6 replicas at K=3, 6 MiB/s, 1,000 writes/s | 4.7, 5.0 | **1.33**, 1.21 | **2.29**, 1.48 | 42, 10 | 1.84, 1.27 | **56**, 85 |
+| Simulator, 2 to 8 replicas at K=2, 40 MiB/s, 2,000 writes/s | 3.6, 3.6 | 1.20, 1.12 | 1.30, 1.62 | 8, 7 | 1.55, 2.10 | **68**, **49** |
+
+Growths on separate machines, near a primary's saturation, from retained copies, and of whole fleets have not been measured with this pacing. [Release 0.4.0](#growths-of-040) missed the bound in several of those.
+
+On an 8-core machine, the sender alone uses 91 to 96% of a kernel queue of 6 or 40 MB/s, and the p99 of that queue is at most 2.0 ms. Beside 8 or 16 processes
+that never sleep (`--busy-processes 8 --background`), a relay's low priority leaves it 13 to 15% or 7 to 8% of a cap of 200 MB/s.

@@ -39,6 +39,45 @@ In the case `throttle-recipient`, the recipients' disks take 100 MB/s and the ca
 - The neighbor's p99 was still 30 to 360 ms in most seconds, against about 6 ms in the first 24 s of the baseline. Its longest commit took 2.8 s.
 - The reported ratio of 0.59 is false. The neighbor stalled for up to 1 s in the baseline's last 4 s, without any clone, which made that p99 652 ms.
 
+## One cluster, with the host budgets and the page codec
+
+The manual has [the three runs](../../docs/performance.md#growth) at b5f81713. The middle one took 86 s, against the limit of 31 s.
+
+| Phase | First, last recipient ended, s | Duration, s | Recipient's host: cores, of 4 | Its disk, MB/s read + written | Donor's link, of 40 MB/s |
+|---|---|---|---|---|---|
+| Start | 8.1, 8.1 | 8.1 | | | |
+| Copy | 46.8, 46.8 | 38.7 | 1.8 | 0 + 158 | 29 |
+| Page check | 47.4, 47.4 | 0.6 | | | |
+| Recovery | 68.0, 68.8 | 21.4 | 2.6 | 66 + 103 | 0 |
+| Catch-up | 76.6, 78.8 | 9.9 | 3.6 | 249 + 21 | 0 |
+| Warm-up, admission | 84.9, 85.7 | 6.9 | | | |
+
+The copy is within 1.4 times its link bytes over the cap. Recovery is now the largest part outside it, and the start has grown by 2 s.
+The ratios rose from 1.13 to 1.33 to between 1.43 and 1.55, and the medians by a fifth, also for the primary, whose host runs no job.
+The emulated hosts share the machine's caches and loop workers, so that may be contention which real hosts lack. No run has separated it.
+
+## The throttled disk, with the host budgets and the page codec
+
+The same case at 026618d7, once, on 32 idle cores, with `warm_up_duration=8 baseline_duration=20 timeout=300`. The short baseline ends before the neighbor's own burst.
+**It took 183 s, against a limit of 98 s:** what this version wrote to the recipient's disk, over its spare bandwidth. The link carried 1,088 MB for 5,702 MB.
+
+| Phase | First, last recipient ended, s | Recipient's cores, of 4 | Its disk, MB/s read + written, of 100 each | Neighbor's p99, ms, from 5.9 | It waited for |
+|---|---|---|---|---|---|
+| Start | 7.3, 8.4 | 0.9 | 3 + 35 | **45** | Initialization |
+| Copy | 84.6, 84.6 | 1.0 | 0 + 84 | 7.5 | The disk, at 84% of its spare bandwidth |
+| End of the copy, page check | 85.6, 85.8 | 0.7 | 2 + 45 | **372** | |
+| Recovery | 131.2, 132.2 | 1.8 | 30 + 54 | **63** | Not separated |
+| Catch-up | 171.1, 172.4 | 2.8 | 92 + 17 | 11.7 | The disk's reads, which include the cache load |
+| Warm-up | 181.5, 182.3 | 2.5 | 61 + 29 | 11.7 | Not separated |
+
+The neighbor's ratio was **6.4**, its worst 5 s **59**, and its longest commit 376 ms. No write failed. The cluster's own ratio was 1.14, and its worst 5 s **3.15**.
+The copy is near its target, and three things outside it break the bound:
+
+- One burst as the copy ends. I suspect the 137 MB of redo, which is written buffered. Scanning for new files five times as often lowered the longest commit from 660 to 376 ms,
+  but those two runs also differed in cores and load, so the cause is not established.
+- The first second of the initialization, and single batches of the recovery.
+- For seconds in the catch-up, the limiter's log shows 6,100 reads/s against a budget of 2,100. It had blamed the requests, while the throttle was on the bytes, whose budget grew to 143 MB/s.
+
 ## The peak rate
 
 `single-row-lag --set data_size=200 io_capacity=200` offered 20,000 inserts/s on 256 connections for 55 s, on an otherwise idle machine.

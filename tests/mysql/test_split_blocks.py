@@ -19,10 +19,12 @@ from tests.mysql.test_encrypted_stream import (
     cluster,  # noqa: F401
     create_payments,
 )
-from tests.support.engine_cluster import UNLIMITED_RATE, get_result, wait_until
+from tests.support.engine_cluster import UNLIMITED_RATE, wait_until
 
 pytestmark = pytest.mark.mysql
 
+CLONE_TIMEOUT = 400.0
+"""The clone waits for a permit before each small write, and takes 40 s beside the other tests."""
 SPARSE_FILE = "app/sparse.ibd"
 
 
@@ -62,7 +64,7 @@ async def test_encrypted_and_sparse_files_are_exact_beside_writes(cluster, tmp_p
         )
         await wait_until(lambda: chain.members[0].exchange_update(RelayUpdate(disk_socket=path)))
         await recipient.engine.start_clone(chain.members[0].read_settings().engine_address, UNLIMITED_RATE)
-        await get_result(recipient.engine.wait_for_exit())
+        await asyncio.wait_for(recipient.engine.wait_for_exit(), CLONE_TIMEOUT)
 
     assert recipient.engine.has_complete_clone()
     assert write_counts[-1] - write_counts[0] > len(write_counts) / 2 > 500

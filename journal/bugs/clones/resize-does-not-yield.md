@@ -32,7 +32,7 @@ left it 12 and 64% of its cap in two runs. [On a real machine](../../decisions/e
 
 ## On real MySQL
 
-[The runs on a saturated disk](../../../docs/performance.md#scale-up-on-a-shared-disk) alternated with a build that reverted the law. **The law stays.** Without it, the disk stayed saturated for the whole copy, p99 reached 10 s,
+[The runs on a saturated disk](../../decisions/earlier-measurements.md#scale-up-on-a-shared-disk-in-050) alternated with a build that reverted the law. **The law stays.** Without it, the disk stayed saturated for the whole copy, p99 reached 10 s,
 and writes failed in two of three runs. With it, the overload ended after 10 to 25 s. It gains nothing where no disk is saturated, and made those growths up to a third longer.
 
 Traces show two reasons for the slow reaction, which the model lacked. A window takes about 3 s on MySQL, because the histogram's queries are limited to 0.5% of the time. And slow windows from before
