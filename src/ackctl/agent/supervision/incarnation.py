@@ -12,7 +12,6 @@ from ackctl.agent.instance.activities import ActivityTracker, select_reported_ac
 from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.instance.state_flusher import StateFlusher
 from ackctl.agent.leases.exchange import LeaseGrantor
-from ackctl.agent.primary.ack_count_wait import AckCountWait
 from ackctl.agent.primary.backup_wait import BackupWait
 from ackctl.agent.primary.commit_meter import CommitMeter
 from ackctl.agent.primary.flow_controller import FlowController
@@ -90,7 +89,6 @@ class IncarnationMonitor:
         self._grantor = LeaseGrantor(instance.name, instance.wake_up)
         self._predecessor_fence = PredecessorFence(instance)
         self._catch_up_pacer = CatchUpPacer(instance)
-        self._ack_count_wait = AckCountWait()
         self._backup_wait = BackupWait(instance)
         self._status: EngineStatus | None = None
         self._applied_configuration: Configuration | None = None
@@ -270,9 +268,7 @@ class IncarnationMonitor:
         if self._applied_configuration and (drift := find_differences(self._settings, self._role, status)):
             instance.add_notice("drift", f"restoring changed settings: {', '.join(drift)}")
             self._withdraw_confirmation()
-        if await self._backup_wait.has_ended(status) or self._ack_count_wait.has_ended(
-            status, time.monotonic()
-        ):
+        if await self._backup_wait.has_ended(status):
             self._withdraw_confirmation()
         if self._refused_demotion and (
             self._refused_demotion[0] is not configuration or not status.is_gate_open
@@ -358,7 +354,6 @@ class IncarnationMonitor:
         await self._backup_wait.resolve_conflict(role, status)
         if self._backup_wait.is_active:
             role = replace(role, allowed_replicas=status.allowed_replicas)
-        role = self._ack_count_wait.limit_role(self._role, role, status, time.monotonic())
         await abort_abandoned_clones(self._instance, configuration)
         if configuration.is_held and not status.is_applier_ordered:
             # A backup cannot stop batches.
@@ -422,9 +417,7 @@ class IncarnationMonitor:
         )
 
     def _get_confirmed_version(self, status: EngineStatus) -> Version | None:
-        is_deferred = (
-            self._backup_wait.is_active or self._ack_count_wait.is_active or self._awaits_log_scan(status)
-        )
+        is_deferred = self._backup_wait.is_active or self._awaits_log_scan(status)
         configuration = None if is_deferred else self._applied_configuration
         if configuration and configuration.incarnation in (None, status.incarnation):
             return configuration.version
