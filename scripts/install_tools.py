@@ -17,7 +17,7 @@ from ackctl.lab.tools import get_tools_directory, install_package
 
 TOOLS_DIRECTORY = get_tools_directory()
 
-CONDA_PACKAGES = ["mysql-8.4", "mysql-9", "etcd", "redis-server"]
+CONDA_PACKAGES = ["mysql-8.4", "mysql-9", "etcd", "redis-server", "seaweedfs"]
 DEBIAN_PROGRAMS = {
     "haproxy": ("haproxy", ["usr/sbin/haproxy"]),
     "sysbench": ("sysbench", ["usr/bin/sysbench"]),

@@ -13,7 +13,7 @@ from tests.support.processes import kill_processes_in
 if TYPE_CHECKING:
     from ackctl.lab.fleet import LocalFleet
 
-pytest_plugins = ["tests.support.schedule"]
+pytest_plugins = ["tests.support.schedule", "tests.support.s3_server"]
 
 
 def pytest_itemcollected(item: pytest.Item) -> None:

@@ -10,9 +10,14 @@ from typing import Literal
 
 from ackctl.lab.errors import LabError
 
-Program = Literal["mysqld", "etcd", "strace"]
+Program = Literal["mysqld", "etcd", "strace", "weed"]
 
-DEFAULT_PACKAGES: dict[Program, str] = {"mysqld": "mysql-8.4", "etcd": "etcd", "strace": "strace"}
+DEFAULT_PACKAGES: dict[Program, str] = {
+    "mysqld": "mysql-8.4",
+    "etcd": "etcd",
+    "strace": "strace",
+    "weed": "seaweedfs",
+}
 PACKAGE_SPECS = {
     "mysql-8.4": ["mysql-server 8.4.*", "mysql-client 8.4.*"],
     "mysql-9": ["mysql-server 9.*", "mysql-client 9.*"],
