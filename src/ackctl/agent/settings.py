@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from ackctl.backup.access import BackupAccess
 from ackctl.transport.addresses import format_address, parse_address
 from ackctl.transport.logs import LogLevel
 from ackctl.transport.settings import SecuritySettings
@@ -40,6 +41,7 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """False runs every clone at its cap and catch-up unpaced, whatever that does to commit latency."""
     cpu_shortage_percent: Annotated[float, Meta(ge=0, le=100)] = 70.0
     """Above this CPU utilization, the host takes only as many planned clones as its idle cores can serve."""
+    backup: BackupAccess = BackupAccess()
     log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:

@@ -31,6 +31,8 @@ FLEET_UNITS = {
     "log_retention": SIZE,
     "max_log_size": SIZE,
     "verify_interval": DURATION,
+    "interval": DURATION,
+    "retention": DURATION,
 }
 _REQUIRED_PLACEHOLDERS = {"engine": "sim", "replicas": 1, "ack_count": 1, "ack_floor": 1}
 

@@ -58,6 +58,14 @@ class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid
 EngineSettings = SimSettings | MysqlSettings
 
 
+class BackupSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    url: Annotated[str, Meta(description="s3://BUCKET/PREFIX, or file:///PATH on a volume of every host.")]
+    interval: Annotated[float, Meta(description="The time from the start of one backup to the next.")] = (
+        86400.0
+    )
+    retention: Annotated[float, Meta(description="How far back a restore can go.")] = 35 * 86400.0
+
+
 class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     engine: EngineName
     replicas: int
@@ -119,6 +127,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     ] = UNSET
     # That bounds a failover's duration. It is off by default, because it trades commits for recovery time.
     # Set it where an outage costs more than a slower peak (journal/decisions/flow-control.md).
+    backup: Annotated[BackupSpec | UnsetType, Meta(description="The default is no backup.")] = UNSET
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()

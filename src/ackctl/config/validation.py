@@ -16,7 +16,11 @@ CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
 HOST_NAME_PATTERN = r"[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?"
 _LABEL_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_./-]{0,62}"
 _ADDRESS_PATTERN = r"(?:[A-Za-z0-9_.-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([0-9]{1,5})"
+_URL_SEGMENT_PATTERN = r"/(?!\.\.?(/|$))[A-Za-z0-9_.+=-]+"
+_BACKUP_URL_PATTERN = rf"(s3://[a-z0-9][a-z0-9._-]*|file://{_URL_SEGMENT_PATTERN})({_URL_SEGMENT_PATTERN})*/?"
 
+MAX_URL_LENGTH = 800
+"""S3 limits the name of an object to 1,024 bytes."""
 MAX_SLOT_COUNT = 100_000
 MAX_LABEL_COUNT = 64
 MAX_ZONE_COUNT = 64
@@ -117,6 +121,10 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
         yield from _check_range("verify_interval", spec.verify_interval, 1, _YEAR, "s")
     if spec.max_failover_lag is not UNSET:
         yield from _check_range("max_failover_lag", spec.max_failover_lag, 1, _YEAR, "s")
+    if spec.backup is not UNSET:
+        yield from check_backup_url("backup.url", spec.backup.url)
+        yield from _check_range("backup.interval", spec.backup.interval, 1, _YEAR, "s")
+        yield from _check_range("backup.retention", spec.backup.retention, 1, 100 * _YEAR, "s")
     if spec.max_log_size is not UNSET:
         yield from _check_range("max_log_size", spec.max_log_size, 1000, _MAX_BYTES, "B")
     if spec.switchover_window is not UNSET:
@@ -152,6 +160,16 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
                 f"label {key!r}={value!r} is invalid; a key or value has 1 to 63 letters, digits, "
                 "'.', '/', '-' or '_', and starts with a letter or digit"
             )
+
+
+def check_backup_url(key: str, url: str) -> Iterator[str]:
+    """The problem omits a login in `url`."""
+    if len(url) > MAX_URL_LENGTH or not re.fullmatch(_BACKUP_URL_PATTERN, url):
+        yield (
+            f"{key}={re.sub(r'//.*@', '//...@', url[:MAX_URL_LENGTH])!r} is invalid; expected "
+            f"s3://BUCKET/PREFIX or file:///PATH, with at most {MAX_URL_LENGTH} letters, digits, "
+            "'/', '.', '-', '_', '+' or '='"
+        )
 
 
 def _find_count_problems(spec: ClusterSpec) -> Iterator[str]:

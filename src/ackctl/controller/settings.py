@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from ackctl.backup.access import BackupAccess
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.store import StoreSettings
 from ackctl.transport.addresses import format_address, parse_address
@@ -31,6 +32,7 @@ class ControllerSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The size of the event log. A batch holds the events of one commit for one cluster or host."""
     max_event_bytes: Annotated[int, Meta(ge=1)] = 32 * 1024**2
     """Limits the event log too. Every controller keeps a copy of it in memory."""
+    backup: BackupAccess = BackupAccess()
     log_level: LogLevel = "info"
 
     def __post_init__(self) -> None:

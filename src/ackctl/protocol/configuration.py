@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType, field
 
-from ackctl.config.spec import EngineSettings
+from ackctl.config.spec import BackupSpec, EngineSettings
 from ackctl.protocol.account_secrets import AccountSecrets
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import KeepTail, TailOrder
@@ -299,6 +299,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     withholds_key_rotation: bool | UnsetType = UNSET
     """A member may share its keyring file, and a rotation on any primary would replicate to it."""
     pacing_override: PacingOverride | UnsetType = UNSET
+    backup: BackupSpec | UnsetType = UNSET
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     is_hold_strict: bool | UnsetType = UNSET

@@ -1,5 +1,6 @@
 """The files and the command line of each controller, agent and store member."""
 
+import contextlib
 import hashlib
 import http.client
 import shutil
@@ -14,6 +15,7 @@ import tomli_w
 
 from ackctl.api.client import ClientSettings
 from ackctl.api.mysql_account import MysqlAccount
+from ackctl.backup.keys import create_key_file
 from ackctl.lab.local.launcher import write_clock_offset
 from ackctl.lab.local.layout import Layout, Node
 from ackctl.lab.local.mysql import get_bootstrap_path
@@ -66,6 +68,14 @@ class NodeLauncher:
     @property
     def read_only_token_path(self) -> Path:
         return self.directory / "read-only.token"
+
+    @property
+    def backup_key_path(self) -> Path:
+        return self.directory / "backup.key"
+
+    @property
+    def s3_settings_path(self) -> Path:
+        return self.directory / "s3.toml"
 
     @property
     def temporary_directory(self) -> Path:
@@ -153,6 +163,9 @@ class NodeLauncher:
             for target in self.layout.get_proxied_targets(node)
         }
         settings = {"listen_address": node.address, "security": self.security, "peer_host_map": peer_host_map}
+        with contextlib.suppress(FileExistsError):
+            create_key_file(self.backup_key_path)
+        settings["backup"] = {"key_file": str(self.backup_key_path), "s3_file": str(self.s3_settings_path)}
         if node.kind == "controller":
             ensure_token(self.read_only_token_path)
             security = msgspec.structs.replace(

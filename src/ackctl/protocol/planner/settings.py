@@ -13,7 +13,8 @@ from ackctl.protocol.view import ClusterView
 def plan_engine_settings(view: ClusterView) -> Decisions:
     """This needs no primary, because the previous settings may be why no instance starts."""
     for instance in view.instances:
-        if instance.configuration.engine_settings != view.record.spec.engine_settings:
+        configuration, spec = instance.configuration, view.record.spec
+        if (configuration.engine_settings, configuration.backup) != (spec.engine_settings, spec.backup):
             yield UpdateEngineSettings(instance.name)
 
 

@@ -38,6 +38,7 @@ class AddInstance(Step, frozen=True):
             instance_id=derive_id(record.cluster_secret, f"{self.placement.host}/{tuple(record.version)}"),
             version=record.version,
             engine_settings=record.spec.engine_settings,
+            backup=record.spec.backup,
             account_secrets=record.account_secrets,
             cluster_secret=record.cluster_secret,
             provisioning=None if record.primary else Bootstrap(),

@@ -287,7 +287,7 @@ class UpdateEngineSettings(Step, frozen=True):
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         return record_updates.configure_instance(
-            record, self.instance, engine_settings=record.spec.engine_settings
+            record, self.instance, engine_settings=record.spec.engine_settings, backup=record.spec.backup
         )
 
     def describe(self) -> str:

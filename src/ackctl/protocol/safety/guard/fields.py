@@ -150,6 +150,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "tail_order": STEP,  # Rule 15
         "preparation": STEP,  # Policy
         "withholds_key_rotation": STEP,  # Policy
+        "backup": STEP,  # Policy
         "is_held": STEP,  # Policy
         "is_hold_strict": STEP,  # Policy
         "pacing_override": STEP,  # Policy
