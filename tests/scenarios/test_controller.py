@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -13,11 +14,12 @@ from msgspec.structs import replace
 
 from ackctl.api.client import read_client_settings
 from ackctl.lab import faults
+from ackctl.lab.checker.scale_up import MAX_CAUGHT_UP_LAG
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.messages import Configure, Report, Subscribe
 from ackctl.transport.client import create_session
 from tests.support import crashing_controller
-from tests.support.scenario import CLUSTER, assert_throughout
+from tests.support.scenario import CLUSTER, TIMEOUT, assert_throughout
 
 REQUIRED_STEP_KINDS = [
     "add_instance",
@@ -86,6 +88,27 @@ def test_04_resize_survives_a_controller_crash_around_every_step(start_scenario,
     assert crash_points >= {
         f"{position}-{kind}" for position in ("before", "after") for kind in REQUIRED_STEP_KINDS
     }
+
+
+def test_stored_raise_is_withdrawn_if_its_ackers_fail_before_the_delivery(start_scenario, tmp_path_factory):
+    marker_directory = tmp_path_factory.mktemp("crash-points")
+    with start_scenario(max_replica_lag="30s") as scenario:
+        launcher, node = scenario.fleet.launcher, scenario.fleet.layout.nodes["controller-1"]
+        config_path = launcher.get_config_path(node)
+        command = [sys.executable, crashing_controller.__file__, config_path, marker_directory]
+        with scenario.inject(faults.Kill(node.name)):
+            with subprocess.Popen([*command, "after-raise_ack_count"]) as process:
+                try:
+                    scenario.resize(ack_count=2)
+                    assert process.wait(TIMEOUT) == crashing_controller.CRASH_EXIT_CODE
+                finally:
+                    process.kill()
+            scenario.inject(faults.Kill(scenario.replicas[0])).heal()
+            deadline = time.monotonic() + 2 * MAX_CAUGHT_UP_LAG
+            while time.monotonic() < deadline:
+                scenario.wait_for_writes()
+        assert scenario.wait_until_ready().ack_count == 2
+        assert scenario.get_events("withdraw_raise")
 
 
 def deliver_configuration(scenario, configuration):

@@ -1,7 +1,8 @@
 """Run a controller that exits before, and after, the first store write of each kind of step.
 
-Usage: crashing_controller.py CONFIG MARKER_DIRECTORY. An exit after a write precedes the sending of its
-configurations, and an exit before a write follows the sending of the previous ones.
+Usage: crashing_controller.py CONFIG MARKER_DIRECTORY [CRASH_POINT...]. The default is every crash point.
+An exit after a write precedes the sending of its configurations, and an exit before a write follows the
+sending of the previous ones.
 """
 
 import os
@@ -14,12 +15,13 @@ from ackctl.controller.reconcile import reconciler
 CRASH_EXIT_CODE = 77
 
 
-def install_crash_points(marker_directory):
+def install_crash_points(marker_directory, selected_names):
     advance_record, commit_cluster = reconciler.advance_record, reconciler.commit_cluster
     step_kinds = []
 
     def crash_once(position, kinds):
         markers = [marker_directory / f"{position}-{kind}" for kind in kinds]
+        markers = [marker for marker in markers if not selected_names or marker.name in selected_names]
         if new_markers := [marker for marker in markers if not marker.exists()]:
             for marker in new_markers:
                 marker.touch()
@@ -42,5 +44,5 @@ def install_crash_points(marker_directory):
 
 
 if __name__ == "__main__":
-    install_crash_points(Path(sys.argv[2]))
+    install_crash_points(Path(sys.argv[2]), sys.argv[3:])
     run_controller(Path(sys.argv[1]))

@@ -34,6 +34,7 @@ from ackctl.controller.state.schema import NewEvent, StoredCluster
 from ackctl.controller.state.writer import commit_cluster
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import Progress, advance_record
+from ackctl.protocol.planner.acks import find_raise_withdrawal
 from ackctl.protocol.reasons import AgentOutdated, AwaitingHosts, Blocked
 from ackctl.protocol.record import Recovering
 from ackctl.protocol.recovery.modes import proves_record_outdated
@@ -218,13 +219,15 @@ class Reconciler:
         self.link.update_subscriptions(record)
         if context.clock.is_stalled:
             return self.schedule_pass(RETRY_INTERVAL)
-        observations = self.link.get_observations(record)
+        observations, now = self.link.get_observations(record), time.time()
+        view = ClusterView(record, observations, now)
+        withdrawal = find_raise_withdrawal(view) if record.is_managed else None
         if record.is_managed:
             self._newer_observation = self._find_newer_observation(observations)
             if self._newer_observation:
                 return await self._suspend_cluster(cluster, self._newer_observation.instance)
-            if self.link.send_orders(record, observations):
-                self.schedule_pass(RESEND_INTERVAL)
+            if withdrawal is None:
+                self._send_orders(view)
             if self.link.send_summaries(record, cluster.summary_version, observations):
                 self.schedule_pass(RESEND_INTERVAL)
         if self.link.get_pending_hosts():
@@ -233,8 +236,6 @@ class Reconciler:
             # The instances of an outdated agent are unobserved, and the planner would rebuild them.
             return self.schedule_pass(RESEND_INTERVAL)
 
-        now = time.time()
-        view = ClusterView(record, observations, now)
         self._history.add_view(view)
         self._stall_tracker.add_view(view)
         self._phase_tracker.add_view(view)
@@ -242,6 +243,8 @@ class Reconciler:
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
         progress = advance_record(record, observations, now, resources)
+        if withdrawal and withdrawal not in progress.steps:
+            self._send_orders(view)
         context.resources.donor_options[self.name] = resources.donor_options
         self.awaits_host = resources.was_host_refused or isinstance(progress.outcome.reason, AwaitingHosts)
         self.steady_primary, self.max_replica_lag = None, record.spec.max_replica_lag
@@ -286,6 +289,10 @@ class Reconciler:
         else:
             self.schedule_pass(CONFLICT_RETRY_INTERVAL * random.uniform(0.5, 1.5))
         return None
+
+    def _send_orders(self, view: ClusterView) -> None:
+        if self.link.send_orders(view.record, view.observations):
+            self.schedule_pass(RESEND_INTERVAL)
 
     async def _suspend_cluster(self, cluster: StoredCluster, instance: str) -> None:
         """If only the cache is outdated, the compare-and-swap fails and refreshes it."""

@@ -1,6 +1,6 @@
 """Rules 4 to 7 and 12: who acks, and how many acks a commit needs."""
 
-from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.configuration import ReplicaRole, WriteMode
 from ackctl.protocol.instance.health import ACK_RETRY_DELAYS
 from ackctl.protocol.planner.completion import awaits_repair
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
@@ -27,6 +27,7 @@ from ackctl.protocol.steps import (
     RestoreAckCount,
     StartAcking,
     StopAcking,
+    WithdrawRaise,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.verification_reasons import PrimaryUnproved
@@ -44,6 +45,24 @@ def plan_barrier(view: ClusterView, primary: InstanceRecord) -> Decisions:
     )
     if holder_count >= view.record.ack_count:
         yield PassBarrier(primary.configuration.version, barrier)
+
+
+def find_raise_withdrawal(view: ClusterView) -> WithdrawRaise | None:
+    """Return the step that undoes a raise of K whose ackers have failed before its delivery.
+
+    The raise would close the gate. A controller that has crashed after storing it leaves such a record.
+    """
+    record, primary, observation = view.record, view.primary, view.primary_observation
+    if not (primary and observation and observation.ack_count and record.primary_role):
+        return None
+    min_ack_count = max(record.spec.ack_floor, record.durability.min_ack_count)
+    is_withdrawn = (
+        record.primary_role.write_mode is WriteMode.WRITABLE
+        and observation.accepted_version < primary.configuration.version
+        and min_ack_count <= observation.ack_count < record.ack_count
+        and observation.connected_acker_count < record.ack_count
+    )
+    return WithdrawRaise(observation.ack_count) if is_withdrawn else None
 
 
 def plan_ackers(view: ClusterView) -> Decisions:

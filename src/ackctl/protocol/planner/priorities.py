@@ -296,6 +296,8 @@ def iterate_decisions(view: ClusterView, resources: Resources, *, is_restricted:
     elif decision := failure_detection.plan_failure_detection(view, primary):
         yield decision
     elif record.primary_role and view.primary_observation:
+        if withdrawal := acks.find_raise_withdrawal(view):
+            yield withdrawal
         yield from acks.plan_barrier(view, primary)
         if record.switchover and record.switchover.target and record.switchover.gated_at is not None:
             target, gated_at = record.switchover.target, record.switchover.gated_at

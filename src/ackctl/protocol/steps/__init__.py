@@ -13,6 +13,7 @@ from ackctl.protocol.steps.durability import (
     RestoreAckCount,
     StartAcking,
     StopAcking,
+    WithdrawRaise,
 )
 from ackctl.protocol.steps.membership import (
     AddInstance,
@@ -156,4 +157,5 @@ __all__ = [
     "UpdateCloneStall",
     "UpdateEngineSettings",
     "UpdateHealth",
+    "WithdrawRaise",
 ]

@@ -117,6 +117,11 @@ class DegradeAckCount(LowerAckCount, frozen=True):
         return f"lower ack_count to {self.ack_count}: only {self.ack_count} ackers are available"
 
 
+class WithdrawRaise(LowerAckCount, frozen=True):
+    def describe(self) -> str:
+        return f"keep ack_count at {self.ack_count}: ackers failed before the raise reached the primary"
+
+
 class RequestBarrier(Step, frozen=True):
     is_reported: ClassVar[bool] = False
 
