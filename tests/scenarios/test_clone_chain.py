@@ -1,7 +1,13 @@
 """One clone stream for several recipients, under faults. The checker compares every copy's checksums."""
 
+import asyncio
+
+from msgspec.structs import replace
+
+from ackctl.agent.resources.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
+from ackctl.relay.messages import RelayUpdate
 from tests.support.scenario import TIMEOUT
 
 
@@ -29,6 +35,15 @@ def start_chain(scenario, replicas):
     }
     assert list(chain) == names
     return donor, chain
+
+
+def remove_rate_limit(scenario, donor):
+    """Send the donor's running relay a new cap, which otherwise needs a recipient's agent."""
+    relays = list_relays(scenario.fleet.get_instance(donor).runtime_directory, SOURCE_DIRECTORY_PREFIX)
+    [relay] = [relay for relay in relays if relay.is_running()]
+    limits = relay.read_settings().limits
+    update = RelayUpdate(replace(limits, version=(limits.version[0] + 1, 0), max_rate=200_000_000))
+    wait_until(lambda: asyncio.run(relay.exchange_update(update)), "the relay's answer", TIMEOUT)
 
 
 def test_faults_in_a_chain_cost_only_the_copy_whose_relay_dies(start_scenario):
@@ -71,13 +86,17 @@ def test_chain_retries_as_one_after_its_donor_dies_and_keeps_running_when_it_shr
 
 def test_clone_that_finishes_without_its_agent_is_kept_as_the_only_second_copy(start_scenario):
     with start_scenario(replicas=1, ack_count=1) as scenario:
-        scenario.declare_slow_clones(5)
+        scenario.declare_slow_clones(100)
         scenario.inject(faults.Destroy(scenario.get_status().instances[1].name))
         name = scenario.wait_for_events("start_clone")[0].details["instance"]
         scenario.wait_for_status(lambda status: get_copied_bytes(status).get(name))
+        # A running controller would abort a copy that takes longer than its grace period for the agent.
+        pause = scenario.inject(faults.Pause("controller-1"))
         with scenario.inject(faults.Kill(f"agent:{name}")):
+            with pause:
+                remove_rate_limit(scenario, scenario.primary)
+                wait_until(lambda: not scenario.fleet.find_process(name), "the exit after the copy", TIMEOUT)
             scenario.wait_for_events("start_clone", 2)
-            wait_until(lambda: not scenario.fleet.find_process(name), "the exit after the copy", TIMEOUT)
         scenario.wait_for_events("start_acking")
         assert not scenario.get_events("discard_instance")
         scenario.declare(max_clone_rate="200MB/s")
