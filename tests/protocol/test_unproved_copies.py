@@ -158,3 +158,13 @@ def test_no_other_cluster_slows_the_comparison_that_writes_await(unproved_names)
     primary.state_file.current.configuration = attach_manifest(cluster.record, "db-1")
     pacing = InstancePacing(primary.state_file, Mock(), Mock(), Mock(), lambda: primary.observation)
     assert pacing.get_own_write_state().has_write_outage == bool(unproved_names)
+
+
+def test_waiver_does_not_cover_a_later_crash():
+    cluster = ComparedCluster("a1 b1 c1")
+    cluster.run_command(commands.request_replacement, "db-1")
+    cluster.run_command(commands.waive_verification)
+    assert cluster.record.is_verification_waived
+    restart_servers(cluster, NAMES, NAMES)
+    assert not is_writable(cluster) and not list_serving_replicas(cluster)
+    assert not cluster.record.is_verification_waived

@@ -69,6 +69,8 @@ class RecordSuspectTable(Step, frozen=True):
         return ALL_TABLES if self.suspect.table is None else frozenset({self.suspect.table})
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        # The operator's waiver covers only the comparisons that were known when it was given.
+        record = replace(record, is_verification_waived=False)
         record = update_rows(record, self.instance, suspect_sequence=self.suspect.sequence)
         if self.is_unproved:
             record = update_rows(record, self.instance, unproved_since=record.version)
