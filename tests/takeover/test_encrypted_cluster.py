@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from pathlib import Path
 
 import pytest
 
@@ -67,7 +68,8 @@ def has_saved_key(runtime_directory, server_uuid):
     return any(server_uuid in key_id for _, key_id in entries)
 
 
-def test_no_key_exists_only_in_a_shared_keyring(fleet, start_servers, mysqld_path, tmp_path):
+@pytest.mark.parametrize("reuses_uuid", [False, True])
+def test_no_key_exists_only_in_a_shared_keyring(fleet, start_servers, mysqld_path, tmp_path, reuses_uuid):
     """Only the replicas share a file, as after a restart of the primary."""
     primary, *replicas = servers = start_servers(1, 2, 3)
     program = install_mysqld_with_shared_keyring(mysqld_path, tmp_path / "mysql", tmp_path / "keyring")
@@ -103,6 +105,8 @@ def test_no_key_exists_only_in_a_shared_keyring(fleet, start_servers, mysqld_pat
     replicas[0].start()
     replicas[0].wait_until_running()
     process, server_uuid = replicas[0].find_process(), replicas[0].read_variable("server_uuid")
+    if reuses_uuid:
+        os.utime(Path(replicas[0].read_variable("datadir"), "auto.cnf"), (0, 0))
     fleet.start_process("host-2")
     wait_until(lambda: replicas[0].find_process() not in (None, process), "a restart", TIMEOUT)
     fleet.wait_until_ready("payments")

@@ -150,9 +150,6 @@ class Supervisor:
         instance.state_file.interrupt_semi_sync_period()
         if instance.may_have_lost_writes():
             await instance.stop_process()
-        elif instance.engine.may_reuse_uuid(state.incarnation or instance.configuration.incarnation):
-            instance.add_notice("restart", "restarting a process that may have the UUID of an earlier run")
-            await instance.stop_process()
         elif not instance.configuration.instance_id and instance.engine.context.keyring_path.parent.exists():
             # The former service of an imported server starts it with the keyring of the installation.
             from ackctl.engines.mysql.encryption.monitor import save_server_keys
@@ -161,6 +158,9 @@ class Supervisor:
             async with asyncio.timeout(OPERATION_TIMEOUT):
                 await save_server_keys(instance.engine.context)
             instance.add_notice("restart", "restarting a process that may share its keyring file")
+            await instance.stop_process()
+        elif instance.engine.may_reuse_uuid(state.incarnation or instance.configuration.incarnation):
+            instance.add_notice("restart", "restarting a process that may have the UUID of an earlier run")
             await instance.stop_process()
         else:
             instance.record_process()
