@@ -12,7 +12,7 @@ from ackctl.engines.mysql.connection import wire
 from ackctl.engines.mysql.primary.allow_list import update_accounts
 from tests.support.administrator import get_error_code
 from tests.support.engine_cluster import get_result, wait_until
-from tests.support.syscall_guard import inject_guard_fault, lock_out_guard, read_final_notices
+from tests.support.syscall_guard import inject_guard_fault, lock_out_guard, read_final_notices, watch_guard
 
 pytestmark = pytest.mark.mysql
 
@@ -104,6 +104,25 @@ async def test_guard_that_cannot_read_sessions_checks_by_queries(mysql_cluster):
         assert await primary.is_waiting_for_acks(write)
         await replica.attach_to(primary)
         assert await get_result(write)
+        watch_guard(primary)
+        await primary.wait_for_status(
+            lambda status: "guard_sessions" in (item.kind for item in status.warnings)
+        )
+
+
+async def test_guard_that_can_neither_read_sessions_nor_query_releases_no_commit(mysql_cluster):
+    primary, replica = await mysql_cluster.start_members(1, ack_count=1)
+    await replica.attach_to(primary)
+    await create_reader(primary, "reader")
+    await replica.detach()
+    write = await primary.start_waiting_write("key")
+    await lock_out_guard(primary)
+    with inject_guard_fault(primary, "get_robust_list:error=ENOSYS"):
+        async with open_reader(primary, "reader") as connection:
+            assert not await dump_from_end(primary, connection, ANNOUNCEMENTS[0])
+    assert not await get_result(write)
+    await get_result(primary.engine.wait_for_exit())
+    assert "server_killed" in dict(await read_final_notices(primary.engine))
 
 
 async def test_guard_without_a_session_refuses_a_reader_and_accepts_a_member(mysql_cluster):

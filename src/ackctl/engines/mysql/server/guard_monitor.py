@@ -34,6 +34,7 @@ class GuardReport(msgspec.Struct, frozen=True):
     events: list[tuple[int, str, str]]
     """The number, the kind and the message."""
     is_rotation_delayed: bool = False
+    has_unreadable_sessions: bool = False
     relay_log_end: tuple[str, int] | None = None
     """In the final report: the path of a relay log file, and the size that the server has written."""
 
@@ -57,6 +58,7 @@ class GuardMonitor:
         self._deadline = 0.0
         self.is_rotation_delayed = False
         """The server then holds the lock of the log's index, which a connecting replica needs."""
+        self.has_unreadable_sessions = False
 
     def extend_deadline(self, *, is_primary: bool) -> None:
         """Call after each status."""
@@ -83,6 +85,7 @@ class GuardMonitor:
                 probe.cancel()
             report = probe.result()
             self.is_rotation_delayed = report is not None and report.is_rotation_delayed
+            self.has_unreadable_sessions = report is not None and report.has_unreadable_sessions
             if report:
                 self._deliver_events(report, add_notice)
             with contextlib.suppress(TimeoutError):

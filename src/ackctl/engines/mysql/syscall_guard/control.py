@@ -44,6 +44,7 @@ def _encode_report(server: GuardedServer, last_event_number: int, **fields: obje
         "server_pid": server.pid,
         "events": server.list_events(last_event_number),
         "is_rotation_delayed": server.is_rotation_delayed,
+        "has_unreadable_sessions": server.has_unreadable_sessions,
     }
     return json.dumps(report | fields).encode()
 

@@ -19,6 +19,9 @@ _OWN_USER_PATTERN = re.compile("^ackctl_(admin|replica_[0-9]+)$")
 _REPLICA_USER_PREFIX = "ackctl_replica_"
 _LISTING_GAP = 0.05
 """Seconds within which the open of the next file, from the same buffer, continues a SHOW BINARY LOGS."""
+_MAX_CHECK_ATTEMPT_COUNT = 10
+"""Attempts are counted instead of seconds, so a pause of the whole host counts only once."""
+_RETRY_DELAY = 0.2
 
 _SESSION_QUERY = """
     SELECT processlist_id, processlist_user, processlist_command = 'Query', EXISTS (
@@ -54,7 +57,9 @@ class ForeignAckerHook:
             name == os.path.basename(log_base) and number.isdecimal() and call.has_directory_of(log_base)
         ):
             return
-        if (state := self._session_memory.read_state(call.thread_id)) is None:
+        state = self._session_memory.read_state(call.thread_id)
+        self._server.has_unreadable_sessions = state is None
+        if state is None:
             self._check_by_queries(call, name_address, int(number))
         elif state.is_dump and not (state.is_connection_admin and _OWN_USER_PATTERN.match(state.user)):
             self._check_foreign_dump(call, state)
@@ -86,34 +91,38 @@ class ForeignAckerHook:
         )
 
     def _check_by_queries(self, call: FileCreation, name_address: int, number: int) -> None:
-        """Without the session's state, a refusal after a failed query could hit a member or a purge."""
-        server = self._server
         # A listing opens every file under a lock that a rotation needs, so only its first one is checked.
         listed_file, deadline = self._next_listed_file or (None, 0)
         is_listing = listed_file == (call.thread_id, name_address, number) and time.monotonic() < deadline
-        try:
-            is_listing = is_listing or self._check_session(call)
-        except QueryError as error:
-            server.report_event("reader_unchecked", f"a reader of the log could ack commits: {error}")
-            # A listing must not wait for one timeout for each file.
-            is_listing = True
-        if is_listing:
+        if is_listing or self._wait_for_session_check(call):
             next_file = (call.thread_id, name_address, number + 1)
             self._next_listed_file = next_file, time.monotonic() + _LISTING_GAP
+
+    def _wait_for_session_check(self, call: FileCreation) -> bool:
+        """Keep `call` suspended until `_check_session` returns, and kill the server if it never does.
+
+        Without the session's state, a refusal after a failed query could hit a member or a purge.
+        """
+        for _ in range(_MAX_CHECK_ATTEMPT_COUNT):
+            try:
+                return self._check_session(call)
+            except QueryError as error:
+                failure = error
+            time.sleep(_RETRY_DELAY)
+            call.check_pending()
+            if self._server.may_shut_down:
+                return False
+        self._server.kill(f"no query shows whether a reader of the log would ack commits: {failure}")
+        call.fail(errno.EACCES)
+        return False
 
     def _check_session(self, call: FileCreation) -> bool:
         """Refuse a foreign acker. Return whether the file is opened by a statement and not by a dump."""
         for session_id, user, is_query, is_acker in self._server.execute(_SESSION_QUERY, call.thread_id):
-            if is_acker and not self._is_proven_member(session_id, user):
+            if is_acker and not self._is_own_session(session_id, user):
                 self._refuse_acker(call, session_id, user)
             return bool(is_query and not is_acker)
         return False
-
-    def _is_proven_member(self, session_id: int, user: str) -> bool:
-        try:
-            return self._is_own_session(session_id, user)
-        except QueryError:
-            return False
 
     def _read_is_own_session(self, session_id: int, user: str) -> bool:
         return user.startswith("ackctl_") and bool(self._server.execute(_OWN_USER_QUERY, user)[0][0])

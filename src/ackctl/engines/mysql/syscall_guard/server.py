@@ -55,6 +55,8 @@ class GuardedServer:
         self.may_shut_down = False
         """The agent has released the server, or is shutting it down."""
         self.is_rotation_delayed = False
+        self.has_unreadable_sessions = False
+        """The last session that opened the binary log could not be read from the server's memory."""
         self.agent_deadline = math.inf
         """Until this monotonic time, the agent is known to supervise the server. Its first probe sets it."""
         self.xa_counter = XaCounter()

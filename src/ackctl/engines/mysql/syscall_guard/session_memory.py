@@ -84,8 +84,10 @@ def _read_state(thread_id: int, layout: _Layout) -> SessionState:
         return int(struct.unpack(code, read_memory(thread_id, address, struct.calcsize(code)))[0])
 
     session = read_integer(_find_thread_pointer(thread_id) + layout.pointer_offset)
+    if not session:
+        return SessionState(is_dump=False, user="", is_connection_admin=False)
     if read_integer(session) != layout.vtable_address:
-        raise LookupError(f"thread_id={thread_id} has no session")
+        raise LookupError(f"the session of thread_id={thread_id} has an unknown type")
     user_address = read_integer(session + layout.context_offset) + layout.user_offset
     return SessionState(
         read_integer(session + layout.command_offset, "i") in _DUMP_COMMANDS,
@@ -101,7 +103,7 @@ class SessionMemory:
         self._layout: _Layout | None = None
 
     def read_state(self, thread_id: int) -> SessionState | None:
-        """Return None for a thread without a session, and for a build whose code is not recognized."""
+        """Return None if the session cannot be read, as in a build whose code is not recognized."""
         with contextlib.suppress(OSError, LookupError, struct.error):
             with self._lock:
                 if not self._is_resolved:
