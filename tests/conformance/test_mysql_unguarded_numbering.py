@@ -2,11 +2,13 @@
 
 import asyncio
 import uuid
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError
-from ackctl.engines.mysql.checks import unguarded_numbering
+from ackctl.engines.mysql.checks import dependent_tables, unguarded_numbering
 from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.suspect_file import SuspectFile
 from tests.support import migrations
@@ -45,7 +47,8 @@ def disable_guard(monkeypatch):
 
 async def wait_for_first_check(server):
     async def has_position():
-        return server.engine._connection.maintenance._numbering_check._position
+        maintenance = server.engine._connection.maintenance
+        return maintenance._numbering_check._position and maintenance.dependent_tables.baseline
 
     await wait_until(has_position)
 
@@ -133,6 +136,9 @@ async def test_logged_statements_show_a_conversion_between_two_scans(series_clus
         "ALTER TABLE t MODIFY id2 BIGINT": [],
         "ALTER TABLE t DROP share": [],
         "CREATE TABLE u (a INT, b INT AS (a * 2) STORED); ALTER TABLE u MODIFY b INT": [],
+        "CREATE TABLE u (a DATETIME, b INT AS (HOUR(a)) STORED) TABLESPACE innodb_system; "
+        "ALTER TABLE u MODIFY a TIMESTAMP; ALTER TABLE u MODIFY b INT": ["app.u"],
+        "CREATE TABLE u (a INT, b INT); ALTER TABLE u MODIFY a BIGINT; ALTER TABLE u MODIFY b BIGINT": [],
     }
     set_up = f"DROP DATABASE app; CREATE DATABASE app; USE app; {DEPENDENT_TABLE}"
     assert {case: await list_new_suspects(primary, f"{set_up}; {case}") for case in cases} == cases
@@ -150,6 +156,64 @@ async def test_listed_table_is_suspected_after_a_rename_and_a_conversion(mysql_c
     await primary.wait_for_status(lambda status: status.nondeterministic_tables)
     await primary.execute_as_root("RENAME TABLE app.t TO app.u; ALTER TABLE app.u MODIFY share FLOAT")
     assert await read_final_suspects(primary) == ["app.u"]
+
+
+async def test_replica_suspects_the_conversion_of_a_table_that_predates_its_log(series_cluster):
+    primary, replica = await start_cluster(series_cluster, 1)
+    await replica.wait_until_applied(primary)
+    await replica.engine.disconnect()
+    for server in (primary, replica):
+        await server.execute_as_root(
+            "SET sql_log_bin = OFF, @was_read_only = @@super_read_only, GLOBAL super_read_only = OFF; "
+            f"USE app; {DEPENDENT_TABLE}; CREATE TABLE plain (id INT); "
+            "SET GLOBAL super_read_only = @was_read_only"
+        )
+    (replica.context.runtime_directory / unguarded_numbering.FILE_NAME).unlink()
+    await replica.engine.connect()
+    await wait_for_first_check(replica)
+    await primary.execute_as_root(f"USE app; {CONVERSION}; ALTER TABLE plain MODIFY id BIGINT")
+    await replica.wait_until_applied(primary)
+    await replica.detach()
+    assert await read_final_suspects(replica) == ["app.t"]
+
+
+async def test_each_redefined_column_is_suspected_until_a_scan_has_ended(mysql_cluster):
+    (primary,) = await start_cluster(mysql_cluster)
+    maintenance = primary.engine._connection.maintenance
+    maintenance.dependent_tables.baseline = None
+    maintenance._numbering_check._position = replace(
+        maintenance._numbering_check._position, has_baseline=False
+    )
+    await primary.execute_as_root(f"SET sql_log_bin = OFF; USE app; {DEPENDENT_TABLE}")
+    assert await list_new_suspects(primary, f"USE app; {CONVERSION}") == ["app.t"]
+
+
+async def test_unreadable_log_suspects_all_tables_once_a_dependent_one_has_changed(
+    mysql_cluster, monkeypatch
+):
+    (primary,) = await start_cluster(mysql_cluster)
+    monkeypatch.setattr(
+        unguarded_numbering, "open_log", Mock(side_effect=EngineError("the key is unavailable"))
+    )
+    relocation = "DROP TABLE shared; ALTER TABLE t TABLESPACE innodb_file_per_table"
+    assert await list_new_suspects(primary, f"USE app; {DEPENDENT_TABLE}; {relocation}") == []
+    assert await list_new_suspects(primary, "ALTER TABLE app.items FORCE") == []
+    assert await list_new_suspects(primary, f"USE app; {CONVERSION}, RENAME TO u") == [None]
+
+
+async def test_scan_that_hangs_reports_a_failure(mysql_cluster, monkeypatch):
+    (primary,) = await start_cluster(mysql_cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(dependent_tables, "FAILURE_TIMEOUT", 0.1)
+        patch.setattr(dependent_tables, "SCAN_TIMEOUT", 0.2)
+        patch.setattr(
+            dependent_tables, "list_dependent_tables", lambda session: session.execute("DO SLEEP(3600)")
+        )
+        primary.engine.request_table_scan(1)
+        status = await primary.wait_for_status(lambda status: status.table_scan_error)
+    assert "TimeoutError" in status.table_scan_error
+    primary.engine.request_table_scan(2)
+    await primary.wait_for_status(lambda status: status.table_scan_number == 2)
 
 
 async def test_fenced_replica_suspects_a_conversion_that_its_lost_primary_has_not_reported(series_cluster):

@@ -4,9 +4,10 @@ A periodic scan of the dictionary misses a table that is created or renamed, and
 """
 
 from collections.abc import Callable, Sequence
-from functools import partial
+from enum import Enum, auto
 
 import msgspec
+from msgspec.structs import replace
 
 from ackctl.engines.mysql.checks.logged_statements import LoggedStatement
 from ackctl.engines.mysql.connection.sessions import Session
@@ -25,12 +26,21 @@ from ackctl.engines.mysql.formats.table_statements import (
 
 
 class TrackedTable(msgspec.Struct, frozen=True, omit_defaults=True):
-    """A table that may depend on the session."""
+    """A table that may depend on the session, or has a stored column that can come to depend on it."""
 
     is_changed: bool = False
     """The dictionary has yet to confirm that after the table's last logged statement."""
     may_be_converted: bool = False
-    """A statement since the last confirmation has redefined a column without an expression."""
+    """A statement has redefined a column without an expression while the table may have been dependent."""
+    is_independent: bool = False
+    """Its stored columns do not depend on the session, but a new type of a base column can change that."""
+
+
+class Dependence(Enum):
+    MISSING_TABLE = auto()
+    NO_STORED_COLUMN = auto()
+    INDEPENDENT = auto()
+    DEPENDENT = auto()
 
 
 def _find_operand(tokens: Sequence[str], keyword: str) -> Sequence[str]:
@@ -47,28 +57,43 @@ def _may_be_dependent(build_table: Callable[[], TableDefinition]) -> bool:
         return True
 
 
-def _is_dependent_creation(statement: TableStatement) -> bool:
+def _classify_creation(statement: TableStatement) -> TrackedTable | None:
+    """Return None if `statement` declares no stored column."""
     elements = statement.nodes[0] if statement.nodes else ""
     if not isinstance(elements, list) or not any("stored" in element for element in split_list(elements)):
-        return False
+        return None
     addition = TableStatement(statement.table_name, False, ["add", elements])
-    return _may_be_dependent(lambda: apply_alteration(TableDefinition(), addition))
+    is_dependent = _may_be_dependent(lambda: apply_alteration(TableDefinition(), addition))
+    return TrackedTable(is_changed=True, is_independent=not is_dependent)
 
 
-async def _read_dependence(session: Session, name: str) -> bool | None:
-    """Return None if the table `name` does not exist. Each of its two parts can contain a dot."""
+def _classify_definition(table: TableDefinition) -> Dependence:
+    if _may_be_dependent(lambda: table):
+        return Dependence.DEPENDENT
+    has_stored_column = any(column.is_stored for column in table.columns.values())
+    return Dependence.INDEPENDENT if has_stored_column else Dependence.NO_STORED_COLUMN
+
+
+async def _read_dependence(session: Session, name: str) -> Dependence:
+    """Each of the two parts of `name` can contain a dot."""
     for index in (index for index, character in enumerate(name) if character == "."):
         queries = list_definition_queries((name[:index], name[index + 1 :]))
         results = [await session.execute(query, *parameters) for query, parameters in queries]
         if tables := build_definitions([[row.values() for row in rows] for rows in results]):
-            return _may_be_dependent(partial(next, iter(tables.values())))
-    return None
+            return _classify_definition(next(iter(tables.values())))
+    return Dependence.MISSING_TABLE
 
 
 class ConversionTracker:
-    """`tables` is by `SCHEMA.TABLE`, as of the last added statement."""
+    """`tables` is by `SCHEMA.TABLE`, as of the last added statement.
 
-    def __init__(self, tables: dict[str, TrackedTable], *, has_lowercase_names: bool) -> None:
+    Unless `has_baseline`, it can lack a dependent table, so each redefined column counts as a conversion.
+    """
+
+    def __init__(
+        self, tables: dict[str, TrackedTable], *, has_lowercase_names: bool, has_baseline: bool = True
+    ) -> None:
+        self._has_baseline = has_baseline
         self.tables = dict(tables)
         self._has_lowercase_names = has_lowercase_names
 
@@ -87,7 +112,7 @@ class ConversionTracker:
         table = self.tables.pop(name, None)
         self.tables.pop(new_name, None)
         if table is not None:
-            self._mark_changed(new_name, may_be_converted=table.may_be_converted)
+            self.tables[new_name] = replace(table, is_changed=True)
 
     def add_statement(self, logged: LoggedStatement) -> None:
         tokens, schema = logged.tokens, logged.default_schema
@@ -105,14 +130,26 @@ class ConversionTracker:
         if logged.tokens[2].lower() != "if":
             self.tables.pop(name, None)
         model_name = self._parse_name(_find_operand(logged.tokens, "like"), logged.default_schema)
-        if name in self.tables or model_name in self.tables or _is_dependent_creation(statement):
+        model = self.tables.get(model_name)
+        table = (
+            replace(model, is_changed=True, may_be_converted=False)
+            if model
+            else _classify_creation(statement)
+        )
+        if name in self.tables:
             self._mark_changed(name)
+        elif table:
+            self.tables[name] = table
 
     def _add_alteration(self, name: str, statement: TableStatement, logged: LoggedStatement) -> None:
         clauses = statement.list_clauses()
         redefines_column = any(item[0] in ("modify", "change") and "as" not in item for item in clauses)
-        if name in self.tables or "stored" in map(str.lower, logged.tokens):
-            self._mark_changed(name, may_be_converted=redefines_column and name in self.tables)
+        table = self.tables.get(name)
+        may_be_dependent = not self._has_baseline or (table is not None and not table.is_independent)
+        if "stored" in map(str.lower, logged.tokens) or (redefines_column and (table or may_be_dependent)):
+            self._mark_changed(name, may_be_converted=redefines_column and may_be_dependent)
+        elif table:
+            self.tables[name] = replace(table, is_changed=True)
         if not statement.moves_rows:
             return
         if operand := _find_operand(_find_operand(logged.tokens[2:], "with"), "table"):
@@ -126,20 +163,30 @@ class ConversionTracker:
                 new_name = self._parse_name(operand[word in ("to", "as", "=") :], logged.default_schema)
         self._rename_table(name, new_name)
 
-    async def read_changed_tables(self, session: Session) -> dict[str, bool | None]:
-        """Return whether each changed table depends on the session now, or None if it does not exist."""
+    def add_unread_statements(self) -> None:
+        """Call if a part of the log with DDL is unreadable. Any dependent table may have been converted."""
+        for name, table in self.tables.items():
+            if not table.is_independent:
+                self._mark_changed(name, may_be_converted=True)
+
+    async def read_changed_tables(self, session: Session) -> dict[str, Dependence]:
         changed_names = [name for name, table in self.tables.items() if table.is_changed]
         return {name: await _read_dependence(session, name) for name in changed_names}
 
-    def pop_converted_tables(self, dependence: dict[str, bool | None], *, is_current: bool) -> list[str]:
+    def pop_converted_tables(self, dependence: dict[str, Dependence], *, is_current: bool) -> list[str]:
         """`dependence` is from `read_changed_tables`. If `is_current`, it is as of the last statement."""
         converted_names = []
-        for name, is_dependent in sorted(dependence.items()):
-            if is_dependent is False and self.tables[name].may_be_converted:
+        for name, state in sorted(dependence.items()):
+            may_be_converted = self.tables[name].may_be_converted
+            if may_be_converted and state in (Dependence.INDEPENDENT, Dependence.NO_STORED_COLUMN):
                 converted_names.append(name)
-                del self.tables[name]
-            elif is_current and is_dependent:
-                self.tables[name] = TrackedTable()
-            elif is_current:
+                self.tables[name] = TrackedTable(is_changed=True)
+            if not is_current:
+                continue
+            if state is Dependence.DEPENDENT:
+                self.tables[name] = TrackedTable(may_be_converted=may_be_converted)
+            elif state is Dependence.INDEPENDENT:
+                self.tables[name] = TrackedTable(is_independent=True)
+            else:
                 del self.tables[name]
         return converted_names

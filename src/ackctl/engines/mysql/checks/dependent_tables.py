@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,6 +24,7 @@ from ackctl.transport.files import write_private_file
 FILE_NAME = "dependent-tables.json"
 FAILURE_TIMEOUT = 60.0
 """Seconds for which every scan must fail before the planner stops waiting for one."""
+SCAN_TIMEOUT = 300.0
 
 _EXISTING_TABLES_QUERY = """
     SELECT CONCAT(table_schema, '.', table_name) AS name FROM information_schema.tables HAVING name IN %s
@@ -33,7 +35,44 @@ _EXPRESSION_CONDITIONS = {
     "table_constraints": "constraint_type = 'CHECK'",
 }
 """The server omits all other tables. Decoding their columns would occupy the agent's event loop."""
+_STORED_COLUMNS_QUERY = f"""
+    SELECT DISTINCT CONCAT(table_schema, '.', table_name) AS name FROM information_schema.columns
+    WHERE generation_expression != '' AND INSTR(extra, 'STORED') AND {USER_SCHEMA_CONDITION}
+"""
+_COUNTERS_QUERY = """
+    SHOW GLOBAL STATUS WHERE variable_name IN ('Com_alter_table', 'Com_create_table', 'Com_rename_table')
+"""
 CONVERSION_REASON = "it no longer depends on the session, but each server keeps the values that it computed"
+
+
+class StatementCounts(NamedTuple):
+    """The server counts a statement at its start."""
+
+    alter_count: int
+    create_count: int
+    rename_count: int
+
+
+class Baseline(NamedTuple):
+    """The tables whose creation can precede the binary log, as after an adoption or a clone."""
+
+    dependent_tables: frozenset[str]
+    tables_with_stored_columns: frozenset[str]
+    counts: StatementCounts
+    """As of the end of the scan."""
+
+
+async def read_statement_counts(session: Session) -> StatementCounts:
+    counts = {row["Variable_name"]: int(row["Value"]) for row in await session.execute(_COUNTERS_QUERY)}
+    return StatementCounts(counts["Com_alter_table"], counts["Com_create_table"], counts["Com_rename_table"])
+
+
+async def _read_baseline(session: Session) -> Baseline:
+    stored_names = frozenset(row["name"] for row in await session.execute(_STORED_COLUMNS_QUERY))
+    dependent_names = await list_dependent_tables(session) if stored_names else []
+    return Baseline(
+        stored_names.intersection(dependent_names), stored_names, await read_statement_counts(session)
+    )
 
 
 async def list_dependent_tables(session: Session) -> list[str]:
@@ -68,6 +107,8 @@ class DependentTableScan:
     def __init__(self, runtime_directory: Path, suspect_file: SuspectFile) -> None:
         self._path = runtime_directory / FILE_NAME
         self._suspect_file = suspect_file
+        self.baseline: Baseline | None = None
+        """Unlike `tables`, it is read once, and also on a read-only server."""
         self.requested_number = 0
         self.is_deferred = False
         """A requested scan has found the server read-only."""
@@ -82,10 +123,12 @@ class DependentTableScan:
             self.tables = msgspec.json.decode(self._path.read_bytes(), type=frozenset[str])
 
     async def list_warnings(self, serial_session: SerialSession) -> list[str]:
+        started_at = time.monotonic()
         try:
-            warnings = await self._scan_tables(serial_session)
+            async with asyncio.timeout(SCAN_TIMEOUT):
+                warnings = await self._scan_tables(serial_session)
         except Exception as error:  # An unexpected definition must not end the task that the planner awaits.
-            self._failed_since = self._failed_since or time.monotonic()
+            self._failed_since = self._failed_since or started_at
             message = f"the scan for generated values that depend on the session fails: {error!r}"
             if time.monotonic() - self._failed_since >= FAILURE_TIMEOUT:
                 self.error = message
@@ -96,6 +139,7 @@ class DependentTableScan:
     async def _scan_tables(self, serial_session: SerialSession) -> list[str]:
         number = self.requested_number
         async with serial_session.acquire() as session:
+            self.baseline = self.baseline or await _read_baseline(session)
             if await session.read_value("SELECT @@global.read_only"):
                 self.is_deferred = number != self.completed_number
                 return []

@@ -128,7 +128,7 @@ class Maintenance:
             numbering,
             self._suspect_file,
             lambda: self._process.guard.is_current(server.pid if server else None),
-            lambda: self.dependent_tables.tables,
+            self.dependent_tables,
         )
         self._tasks = {
             kind: PeriodicTask(kind, run_once)
@@ -148,6 +148,7 @@ class Maintenance:
                 ("temporary_space", lambda: check_temporary_space(self._session, self._context)),
                 ("redo_log", lambda: ensure_redo_log(self._connector, self._session)),
                 ("shutdown_guard", self._check_shutdown_guard),
+                ("guard_sessions", self._check_guard_sessions),
                 ("keyring", lambda: self.keyring_monitor.save_keys(control)),
                 ("encryption", self.keyring_monitor.find_clear_tablespaces),
                 ("error_log_filter", self._filter_error_log),
@@ -273,6 +274,14 @@ class Maintenance:
             else "max_execution_time and a clean shutdown do not work"
         )
         return [f"mysqld has no shutdown guard, so {effect}; run `ackctl restart`"]
+
+    async def _check_guard_sessions(self) -> list[str]:
+        if not self._process.guard_monitor.has_unreadable_sessions:
+            return []
+        return [
+            "the guard cannot read the sessions of this build of mysqld, so it checks each reader of the log "
+            "by queries, and kills the server if they keep failing; create no account named ackctl_*"
+        ]
 
     async def _find_copies(self) -> list[str]:
         async with self._session.acquire() as session:

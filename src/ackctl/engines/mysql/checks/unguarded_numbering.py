@@ -15,8 +15,14 @@ import msgspec
 from msgspec.structs import replace
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.checks.converted_tables import ConversionTracker, TrackedTable
-from ackctl.engines.mysql.checks.dependent_tables import CONVERSION_REASON
+from ackctl.engines.mysql.checks.converted_tables import ConversionTracker, Dependence, TrackedTable
+from ackctl.engines.mysql.checks.dependent_tables import (
+    CONVERSION_REASON,
+    Baseline,
+    DependentTableScan,
+    list_dependent_tables,
+    read_statement_counts,
+)
 from ackctl.engines.mysql.checks.logged_statements import (
     LoggedStatement,
     iterate_statements,
@@ -39,6 +45,9 @@ _REASON = (
     "an ALTER TABLE that the guard could not examine may have numbered its rows differently on each server"
 )
 _MOVE_REASON = "the rows of a suspect table have moved to another name before its comparison"
+_UNREAD_CONVERSION_REASON = (
+    "the binary log is unreadable, and a table that may depend on the session may have been converted"
+)
 _SERVER_QUERY = """
     SELECT @@server_uuid AS server_uuid, @@log_bin_index AS index_path,
         @@global.binlog_checksum != 'NONE' AS has_checksums, @@lower_case_table_names AS has_lowercase_names
@@ -56,9 +65,6 @@ _IS_ALTER_THREAD = """id != CONNECTION_ID() AND (UPPER(info) LIKE '%ALTER%TABLE%
 _IS_NAMING_THREAD = """id != CONNECTION_ID()
     AND (UPPER(info) LIKE 'CREATE%TABLE%' OR UPPER(info) LIKE '%RENAME%TABLE%' OR user = 'system user'
         AND UPPER(info) LIKE '%CREATE%TABLE%')"""
-_COUNTERS_QUERY = """
-    SHOW GLOBAL STATUS WHERE variable_name IN ('Com_alter_table', 'Com_create_table', 'Com_rename_table')
-"""
 
 
 class _Position(msgspec.Struct, frozen=True):
@@ -79,6 +85,8 @@ class _Position(msgspec.Struct, frozen=True):
     tracked_tables: dict[str, TrackedTable] = {}
     listed_tables: frozenset[str] = frozenset()
     """The last result of the dictionary's scan, whose tables were added to `tracked_tables` once."""
+    has_baseline: bool = False
+    """`tracked_tables` includes the tables of a `Baseline` of this run that was read before `offset`."""
 
     @property
     def counts(self) -> tuple[int, int, int]:
@@ -119,10 +127,26 @@ class _Scan:
         self.has_moved_rows |= bool(self.tables) and statement.moves_rows
 
 
-async def _read_counts(session: Session) -> tuple[int, int, int]:
-    """Return `_Position.counts`."""
-    counts = {row["Variable_name"]: int(row["Value"]) for row in await session.execute(_COUNTERS_QUERY)}
-    return counts["Com_alter_table"], counts["Com_create_table"], counts["Com_rename_table"]
+def _has_ended_alteration(previous: _Position, position: _Position) -> bool:
+    """A log whose key is on a key server is never readable, so a restart alone must suspect nothing."""
+    return not previous.alter_threads <= position.alter_threads or (
+        previous.server_uuid == position.server_uuid
+        and position.alter_count - previous.alter_count > len(position.alter_threads - previous.alter_threads)
+    )
+
+
+def _is_baseline_valid_at(baseline: Baseline, position: _Position) -> bool:
+    """Return whether no table was altered or renamed between `position` and `baseline`, of the same run."""
+    counts = baseline.counts.alter_count, baseline.counts.rename_count
+    is_running = position.alter_threads or position.has_naming_thread
+    return counts == (position.alter_count, position.rename_count) and not is_running
+
+
+def _build_tracked_tables(baseline: Baseline) -> dict[str, TrackedTable]:
+    return {
+        name: TrackedTable(is_independent=name not in baseline.dependent_tables)
+        for name in baseline.tables_with_stored_columns
+    }
 
 
 async def _list_alter_threads(session: Session) -> frozenset[int]:
@@ -167,15 +191,17 @@ class UnguardedNumberingCheck:
         session: SerialSession,
         suspect_file: SuspectFile,
         is_guarded: Callable[[], bool],
-        get_listed_tables: Callable[[], frozenset[str]],
+        dictionary_scan: DependentTableScan,
     ) -> None:
-        self._get_listed_tables = get_listed_tables
+        self._dictionary_scan = dictionary_scan
         self._keyring_path = context.keyring_path
         self._path = context.runtime_directory / FILE_NAME
         self._session = session
         self._suspect_file = suspect_file
         self._is_guarded = is_guarded
         self._has_failed = False
+        self._is_baseline_merged = False
+        """A clone can have replaced the tables since the stored position."""
         self._position: _Position | None = None
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self._position = msgspec.json.decode(self._path.read_bytes(), type=_Position)
@@ -192,7 +218,7 @@ class UnguardedNumberingCheck:
             return True
         if position.server_uuid != server_uuid:
             position = replace(position, alter_count=0, alter_threads=frozenset())
-        if (await _read_counts(session))[0] != position.alter_count:
+        if (await read_statement_counts(session)).alter_count != position.alter_count:
             return True
         threads = position.alter_threads
         return bool(threads) and (is_primary or await _list_alter_threads(session) != threads)
@@ -210,11 +236,12 @@ class UnguardedNumberingCheck:
     async def _advance_position(self) -> None:
         # A comparison that has ended by now has read no statement after the new position.
         pending_tables = self._suspect_file.list_pending_tables()
+        baseline = None if self._is_baseline_merged else self._dictionary_scan.baseline
         async with self._session.acquire() as session:
             (server,) = await session.execute(_SERVER_QUERY)
             last_path = _list_logs(Path(server["index_path"]))[-1]
             offset = last_path.stat().st_size - get_header_size(last_path)
-            alter_count, create_count, rename_count = await _read_counts(session)
+            alter_count, create_count, rename_count = await read_statement_counts(session)
             position = _Position(
                 server["server_uuid"], alter_count, last_path.name, offset, is_guarded=self._is_guarded()
             )
@@ -229,29 +256,63 @@ class UnguardedNumberingCheck:
                 types = ["create_table", "rename_table"]
                 threads = await session.list_statement_threads(_IS_NAMING_THREAD, types)
                 position = replace(position, has_naming_thread=bool(threads))
-        listed_tables = self._get_listed_tables()
+        listed_tables = self._dictionary_scan.tables
+        tables = (
+            dict.fromkeys(listed_tables - previous.listed_tables, TrackedTable()) | previous.tracked_tables
+        )
+        baseline_tables = _build_tracked_tables(baseline) if baseline else {}
+        is_same_run = previous.server_uuid == position.server_uuid
+        is_baseline_valid = bool(baseline and is_same_run and _is_baseline_valid_at(baseline, previous))
         tracker = ConversionTracker(
-            dict.fromkeys(listed_tables - previous.listed_tables, TrackedTable()) | previous.tracked_tables,
+            baseline_tables | tables,
             has_lowercase_names=server["has_lowercase_names"],
+            has_baseline=previous.has_baseline or is_baseline_valid,
         )
         if needs_scan:
             scan = await asyncio.to_thread(self._scan_logs, previous, server, tracker)
             await self._report_suspects(previous, position, scan)
-            await self._report_conversions(position, tracker)
+            has_unread_ddl = not scan.is_complete and (
+                _has_ended_alteration(previous, position)
+                or previous.has_naming_thread
+                or (previous.server_uuid, previous.rename_count) != (position.server_uuid, rename_count)
+            )
+            await self._report_conversions(position, tracker, has_unread_ddl=has_unread_ddl)
+        if not is_baseline_valid:
+            # A statement that precedes the baseline can have replaced one of its names in the tracker.
+            tracker.tables = baseline_tables | tracker.tables
+        position = replace(
+            position, has_baseline=(previous.has_baseline and is_same_run) or baseline is not None
+        )
         position = replace(position, tracked_tables=tracker.tables, listed_tables=listed_tables)
         position = replace(position, pending_tables=pending_tables | self._suspect_file.list_pending_tables())
         is_store_due = offset // _STORE_INTERVAL != previous.offset // _STORE_INTERVAL
         if is_store_due or replace(position, offset=previous.offset) != self._position:
             await asyncio.to_thread(write_private_file, self._path, msgspec.json.encode(position))
         self._position = position
+        self._is_baseline_merged |= baseline is not None
 
-    async def _report_conversions(self, position: _Position, tracker: ConversionTracker) -> None:
+    async def _report_conversions(
+        self, position: _Position, tracker: ConversionTracker, *, has_unread_ddl: bool
+    ) -> None:
         async with self._session.acquire() as session:
+            if has_unread_ddl:
+                tracker.add_unread_statements()
+                tracker.tables = (
+                    dict.fromkeys(await list_dependent_tables(session), TrackedTable()) | tracker.tables
+                )
             if not (dependence := await tracker.read_changed_tables(session)):
                 return
-            alter_count, _, rename_count = await _read_counts(session)
+            alter_count, _, rename_count = await read_statement_counts(session)
         is_counted = (alter_count, rename_count) == (position.alter_count, position.rename_count)
         is_current = is_counted and not (position.alter_threads or position.has_naming_thread)
+        if has_unread_ddl and any(
+            tracker.tables[name].may_be_converted and state is not Dependence.DEPENDENT
+            for name, state in dependence.items()
+        ):
+            # Its rows can be under any name now.
+            await asyncio.to_thread(
+                self._suspect_file.add_suspect, None, _UNREAD_CONVERSION_REASON, blocks_promotion=True
+            )
         for table in tracker.pop_converted_tables(dependence, is_current=is_current):
             await asyncio.to_thread(
                 self._suspect_file.add_suspect, table, CONVERSION_REASON, blocks_promotion=True
@@ -261,13 +322,7 @@ class UnguardedNumberingCheck:
         if scan.has_moved_pending_table:
             await asyncio.to_thread(self._suspect_file.add_suspect, None, _MOVE_REASON, blocks_promotion=True)
             return
-        # A log whose key is on a key server is never readable, so a restart alone must suspect nothing.
-        has_ended_alteration = not previous.alter_threads <= position.alter_threads or (
-            previous.server_uuid == position.server_uuid
-            and position.alter_count - previous.alter_count
-            > len(position.alter_threads - previous.alter_threads)
-        )
-        if not (scan.tables or (has_ended_alteration and not scan.is_complete)):
+        if not (scan.tables or (_has_ended_alteration(previous, position) and not scan.is_complete)):
             return
         async with self._session.acquire() as session:
             tables = await _read_tables(session)
