@@ -35,10 +35,23 @@ The offsets differ between builds (the command is at 0x1934 in 8.4.2 and at 0x19
 MySQL looks up a session's dynamic privileges by its account's name. A session of a dropped `ackctl_replica_9@'%'` could so inherit those of a later member.
 The agent therefore kills the sessions of that name, except running dumps, before it grants the privileges.
 
+## Without access to the sessions
+
+With the memory read disabled and the guard's account locked, a foreign dump still began and acked.
+
+| Option | Result |
+|---|---|
+| Fail the open after a failed query | Not built. A member does not reconnect after that error, and the open can belong to a purge. |
+| Remember the threads of members | Not built. The server reuses a thread for another session. |
+| Hold the open without a limit | Not built. The guard's login can wait for an account statement whose commit waits for the held member. |
+| **Hold the open, and kill the server after 10 failed queries** | Chosen. While queries work, nothing changes. Otherwise the cluster fails over without a false success, as after any failure of the guard. |
+
+A thread without a session used to take this path on x86-64 too, and now needs no query.
+
 ## What stays
 
 - A server without the guard. Its cluster is `degraded`, and the agent's poll closes the gate.
-- On aarch64, or if a compiler emits other instructions, both holes stay. No interface of MySQL gives these fields, and a guessed offset could refuse every member. More patterns can close this for a build, but none was available to test.
+- On aarch64, or if a compiler emits other instructions, the session of a dropped look-alike account still passes. No interface of MySQL gives these fields, and a guessed offset could refuse every member. More patterns can close this for a build, but none was available to test.
 - Under `super_read_only`, the kill precedes the batch that creates the account. A look-alike account that replicates, is used and is dropped between the two is missed.
 
 **Tests.** `tests/conformance/test_mysql_foreign_ackers.py`, on 8.4.2 and 9.6.0.

@@ -39,6 +39,7 @@ A block of pages grows with its ratio, because small blocks double the cost of t
 It runs in each member, not once in the source: the donor's cores serve the cluster, the result stays on the host that needs it, and pages from a basis are checked too.
 The result lists only tablespaces that have **passed**, with the checkpoint and the LSN of their first page. The recipient reads every other one as before, so a missing result, a stale key,
 a partial page or a system tablespace of several files costs time, and the stream can never refuse a healthy clone. Damage by the recipient's disk is no longer seen.
+A read-back was not built: it needs every page from the disk again, which is the pass that this check removed, and a paced [comparison](row-verification.md) already reads them before a planned removal.
 
 ## Keys
 

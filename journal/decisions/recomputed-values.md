@@ -62,11 +62,22 @@ A table that was created or renamed, and then converted, appeared in no scan. A 
 
 The counters of `CREATE TABLE` and `RENAME TABLE` now start a pass over the new log too. A promotion does not wait for them, because a reader's temporary tables raise the first one.
 
+## Conversions that the log does not show
+
+| Case | Decision | Rejected |
+|---|---|---|
+| The table is older than the log | Each agent scans once for each connection, also on a replica. Until then each redefined column is a conversion. The statement counters show whether the scan also holds for the log before it. | Delaying the check of the log until that scan ends: a promotion waits for the check. |
+| A new type of a base column | Independent tables with a stored column are tracked too. One redefinition makes such a table possibly dependent, and a second one possibly converted. | Tracking every table: any two `MODIFY` statements in one interval would hold a failover. |
+| An unreadable log | After unread DDL the dependent tables are listed again. If a tracked one is no longer dependent under its name, all tables are suspect. | Suspecting all tables after each unread `ALTER TABLE`: with a key server, every migration would hold failovers for a full comparison. |
+
+A stored position can be from the empty server that a clone has replaced, so the scan counts only for one run of the server.
+
 ## The waits for a scan
 
-Reading the code showed three ways in which they could hurt a cluster without such a column:
+Reading the code showed four ways in which they could hurt a cluster without such a column:
 
 - An exception of the parser ended the task, and a persistent error had no exit. After 60 s of failures the agent now reports the error. A departure is then blocked with a remedy, and a former primary is compared in all tables.
+- A scan that hung never failed. It now times out after 300 s.
 - A request that found the new primary still read-only waited for the next interval, of up to 60 s. The first writable status now starts the scan.
 - The agent decoded every column of every table in its event loop, just after a promotion. The server now selects the tables that have an expression.
   With 11,000 tables of 10 columns and no expression, on 8.4 and 9.6 (six runs each way), a scan went from 2.2–2.8 s to 0.45–0.65 s, the agent's CPU time from 1.2–1.5 s to at most 0.05 s,

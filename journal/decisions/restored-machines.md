@@ -37,6 +37,7 @@ that follows a slow agent or a controller's restart.
 | K = 1: the acker is restored, and the primary is lost | 2 | More than K. With evidence the failover blocks. Without, the promotion is wrongly taken as lossless. |
 | The primary is only cut off, or K is at least 2 and the other holder is unreachable | At most K | With evidence the failover waits. Without, the write stays on those copies and is reported at their return, but the successor lacks it. |
 
-The unnoticed cases remain a known issue. A restored primary is restarted only on the token's proof, and can reuse GTIDs before that.
+The unnoticed cases are [a limit](../../docs/limits.md#restored-machines): the acker withdraws an ack without a restart, which is not a crash failure.
+A second reading found only one more source of evidence, a synchronous record of each ack outside the primary and the acker, and that is one more acker. A restored primary is restarted only on the token's proof, and can reuse GTIDs before that.
 
 **Tests.** `test_clock_exchange.py`, `test_restored_machine.py` and `test_log_continuity.py`. They restore the agent's evidence, not a real virtual machine.

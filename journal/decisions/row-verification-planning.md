@@ -60,3 +60,8 @@ Only checks that preceded the comparison could show that the primary is right, s
 
 Letting any later suspect of the primary decide was rejected: an unrelated `ALTER TABLE` would then discard a copy that `verify` had found to differ, and that may be the right one.
 A difference now awaits the primary's next report only if the replica had suspected those tables itself.
+
+## The end of a waiver
+
+`verify --skip` lasted until its change ended, and so discarded the comparison for a later crash too: an unproved primary took writes. Recording a suspect now ends the waiver.
+Keeping it for the change's own comparisons would need a version in each rule that reads it, and a repeated command costs less.

@@ -43,4 +43,7 @@ What no fix can cover: the superuser and the confirmed accounts can grant themse
 A controller of 0.5.0 does not set the flag, and a server that an agent of 0.5.0 took over gets its first key only once no backup runs.
 A primary that never shared a file keeps the privilege until the controller's first plan after the adoption, and its agent's next check.
 
+**A second reading** found that the restart for a reused UUID came before the saving of the keys, and so skipped it. The order is now reversed.
+The privileged rotation is listed as [a limit](../../../docs/limits.md#shared-keyring-files): an adoption's rolling restart already ends the sharing, and no cluster is `ready` before it.
+
 **Tests.** `tests/takeover/test_encrypted_cluster.py`, `tests/takeover/test_checks.py`, `tests/protocol/test_pending_starts.py`
