@@ -2,17 +2,24 @@
 -- successor gets no connection before that. A suspended mysqld would answer those sessions when it resumes.
 --
 -- A process that a reload has replaced keeps its sessions and runs no checks, so it polls the current one.
+--
+-- While a primary refuses writes, new connections get its reason as a MySQL error instead of a timeout.
 
 local POLL_INTERVAL_MS = 50
 -- While a replaced process polls, a successor's check fails for this long.
 local PROPAGATION_DELAY_MS = 250
 local POLLER_TIMEOUT_MS = 1000
+-- An agent answers each check within 1 s, so an older refusal is from an agent that has stopped.
+local REFUSAL_LIFETIME_MS = 3000
+local ER_SERVER_OFFLINE_MODE = 3032
 
 -- By backend and server: the instance that last passed its check there.
 local instances = {}
 -- By name of a deposed primary: the time from which its successor's check may pass.
 local deadlines = {}
 local polled_at = 0
+-- By backend: the server whose agent refuses writes, its message, and the time of that check.
+local refusals = {}
 
 local function get_time_ms()
   local now = core.now()
@@ -51,8 +58,12 @@ local function get_header(request, name)
   return request.headers[name] and request.headers[name][0] or ""
 end
 
+local function get_checked_server(request)
+  return get_header(request, "x-haproxy-server-state"):match("name=([^/]+)/([^;]+)")
+end
+
 local function record_instance(request)
-  local backend, server = get_header(request, "x-haproxy-server-state"):match("name=([^/]+)/([^;]+)")
+  local backend, server = get_checked_server(request)
   instances[backend] = instances[backend] or {}
   instances[backend][server] = get_header(request, "x-ackctl-instance")
   return backend, server
@@ -64,7 +75,46 @@ core.register_service("record_replica", "http", function(request)
   request:start_response()
 end)
 
+-- A deposed primary can still report a refusal while its successor is up.
+local function find_refusal(backend)
+  local refusal = refusals[backend]
+  if refusal and get_time_ms() - refusal.checked_at < REFUSAL_LIFETIME_MS then
+    return core.backends[backend]:get_stats().act == 0 and refusal.message or nil
+  end
+end
+
+local function record_refusal(request)
+  local backend, server = get_checked_server(request)
+  local message, queue = get_header(request, "x-ackctl-refusal"), core.backends[backend].servers.queue
+  if message ~= "" then
+    refusals[backend] = { server = server, message = message, checked_at = get_time_ms() }
+  elseif refusals[backend] and refusals[backend].server == server then
+    refusals[backend] = nil
+  end
+  if queue and find_refusal(backend) and queue:get_stats().qcur > 0 then
+    -- A higher limit empties the queue. Its connections enter this proxy again, and are refused there.
+    local statistics = queue:get_stats()
+    queue:set_maxconn(tostring(statistics.scur + statistics.qcur))
+    queue:set_maxconn("1")
+  end
+end
+
+-- An error packet replaces the server's greeting. Before the handshake it has no SQLSTATE.
+core.register_action("refuse_connection", { "tcp-req" }, function(transaction)
+  local message = find_refusal(transaction.f:be_name())
+  if message then
+    local payload = string.pack("<BI2", 0xff, ER_SERVER_OFFLINE_MODE) .. message
+    transaction.res:send(string.pack("<I3B", #payload, 0) .. payload)
+    transaction:done()
+  end
+end)
+
 core.register_service("end_deposed_sessions", "http", function(request)
+  record_refusal(request)
+  if get_header(request, "x-ackctl-status") == "503" then
+    request:set_status(503)
+    return request:start_response()
+  end
   local backend, server = record_instance(request)
   local deposed_names, now, status = parse_names(get_header(request, "x-ackctl-deposed")), get_time_ms(), 200
   end_sessions(backend, deposed_names, server)

@@ -1,7 +1,9 @@
 """A replica stops serving when its rows can be arbitrarily old."""
 
 import asyncio
+from functools import partial
 
+from ackctl.agent.replica.controller_probe import ControllerProbe
 from ackctl.agent.supervision import incarnation
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import (
@@ -13,7 +15,9 @@ from ackctl.protocol.configuration import (
     WriteMode,
 )
 from ackctl.protocol.gtid import EMPTY_GTID_SET
+from ackctl.protocol.node.lease import create_grant, is_staleness_bounded, track_source_lease
 from ackctl.protocol.recovery.identity import attach_manifest
+from ackctl.protocol.timeouts import TIMEOUTS
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA
 from tests.support.engine_cluster import wait_until
 from tests.support.planned_cluster import PlannedCluster
@@ -27,14 +31,54 @@ async def wait_for_health_status(agent, expected_status):
     await wait_until(read_health_status, lambda status: status == expected_status)
 
 
-async def test_primary_that_stays_read_only_loses_its_lease(agent):
+def silence_controller(patch):
+    patch.setattr("aiohttp.ClientWebSocketResponse.pong", staticmethod(lambda _: asyncio.sleep(0)))
+
+
+async def test_primary_that_stays_read_only_loses_its_lease(agent, monkeypatch):
     await agent.create_cluster(REPLICA)
+    silence_controller(monkeypatch)
     await wait_for_health_status(agent, 200)
     await agent.confirm_configuration(PRIMARY, preparation=Preparation(PreparationKind.DEMOTION, 0, 60))
     await agent.change_role(PRIMARY, write_mode=WriteMode.READ_ONLY)
     await agent.wait_until(REPLICA, lambda seen: seen.refuses_readers)
     await wait_for_health_status(agent, 503)
     await wait_until(agent.host.instances[PRIMARY].engine.read_status, lambda status: not status.is_gate_open)
+
+
+async def test_replica_of_a_gated_primary_serves_only_while_a_controller_answers(agent, monkeypatch):
+    await agent.create_cluster(REPLICA)
+    await agent.change_role(PRIMARY, ack_count=2)
+
+    async def read_refusal():
+        async with agent.session.get(f"{agent.base_url}/primary?instance={PRIMARY}") as response:
+            return response.headers.get("X-Ackctl-Refusal")
+
+    assert "required acks=2, available acks=1" in await wait_until(read_refusal)
+    with monkeypatch.context() as patch:
+        silence_controller(patch)
+        await agent.wait_until(REPLICA, lambda seen: seen.refuses_readers)
+        await wait_for_health_status(agent, 503)
+    await agent.wait_until(REPLICA, lambda seen: not seen.refuses_readers)
+    await wait_for_health_status(agent, 200)
+    assert not agent.observations[PRIMARY].is_gate_open
+
+
+def test_replica_that_is_isolated_with_its_source_gets_no_additional_time():
+    probe = ControllerProbe(set())
+    probe.check_responsiveness(90.0)
+    probe.record_answer()
+
+    def is_bounded(grant, now):
+        return is_staleness_bounded(grant, now, partial(probe.check_responsiveness, now))
+
+    grant = track_source_lease(create_grant(100.0), 100.0, is_expired=True, is_leased=True)
+    assert is_bounded(grant, 100.0) and probe.take_ping(100.0)
+    grant = track_source_lease(grant, 101.5, is_expired=True, is_leased=False)
+    assert not is_bounded(grant, 101.5)
+    probe.record_answer()
+    assert is_bounded(grant, 102.0)
+    assert not is_bounded(grant, 102.0 + TIMEOUTS.controller_probe)
 
 
 async def test_replica_whose_monitor_is_blocked_fails_its_health_check(agent, monkeypatch):

@@ -28,6 +28,8 @@ class AgentHandler(http.server.BaseHTTPRequestHandler):
         self.send_response(self.server.status)
         self.send_header("X-Ackctl-Instance", self.server.instance)
         self.send_header("X-Ackctl-Deposed", self.server.deposed_names)
+        if self.server.refusal:
+            self.send_header("X-Ackctl-Refusal", self.server.refusal)
         self.end_headers()
 
     def log_message(self, *arguments):
@@ -36,7 +38,7 @@ class AgentHandler(http.server.BaseHTTPRequestHandler):
 
 def start_host(cleanup, instance, status):
     host = cleanup.enter_context(http.server.HTTPServer(("127.0.0.1", 0), AgentHandler))
-    host.instance, host.status, host.deposed_names = instance, status, ""
+    host.instance, host.status, host.deposed_names, host.refusal = instance, status, "", ""
     host.database = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
     host.database.settimeout(TIMEOUT)
     threading.Thread(target=host.serve_forever, args=(0.01,)).start()

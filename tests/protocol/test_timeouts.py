@@ -43,6 +43,7 @@ def evaluate_inequalities(t):
             max(t.source_agent_loss, t.receive_stall) <= t.host_loss
         ),
         "replicas keep serving through a late renewal": t.lease_renewal <= t.unleased_source,
+        "new writers wait until K can be lowered": t.failure_grace_period <= t.write_refusal,
         "one late keepalive does not lose a host": 2 * t.keepalive_interval < t.host_loss,
         "replicas keep serving through the loss of a controller": (
             t.controller_lease + t.keepalive_interval < t.controller_probe

@@ -343,6 +343,18 @@ class GateClosed(Reason, frozen=True):
     action_template = "check the replicas and their network; writes resume when enough replicas ack"
     required_count: int
     available_count: int
+    cluster: str = ""
+    ack_floor: int = 0
+
+    @property
+    def next_action(self) -> str | None:
+        if not 0 < self.available_count < self.ack_floor:
+            return super().next_action
+        return (
+            f"{super().next_action}, or at once with fewer copies of each write after "
+            f"`ackctl resize {self.cluster} --ack-floor {self.available_count}` "
+            f"(restore --ack-floor {self.ack_floor} after the repair)"
+        )
 
     def describe(self) -> str:
         if self.available_count < self.required_count:

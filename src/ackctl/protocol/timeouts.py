@@ -41,6 +41,8 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     silent_replica: float = 8.0
     """A donor disconnects a replica that has received nothing for this long while a commit waits for it."""
     log_write_stall: float = 5.0
+    write_refusal: float = 3.0
+    """Load balancers queue new writers for this long after a closure, which covers a lowering of K."""
 
     # Replication
     replication_heartbeat_interval: float = 0.5
@@ -49,7 +51,7 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     """A receiver that hears nothing for this long treats the source as lost and reconnects."""
     source_agent_loss: float = 1.5
     unleased_source: float = 1.5
-    """This long after the expiry of a primary's lease, its replicas stop serving: it may be deposed."""
+    """This long after the expiry of a primary's lease, its replicas serve only if a controller answers."""
 
     # An agent's polls of its engine
     busy_primary_poll_interval: float = 0.1

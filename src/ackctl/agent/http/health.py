@@ -63,6 +63,7 @@ def _create_response(
         return web.Response(
             status=400, text="pass at least one of the parameters cluster, instance and port\n"
         )
+    refusal = None
     for instance in host.instances.values():
         observation = instance.observation
         values = {
@@ -70,15 +71,20 @@ def _create_response(
             "instance": instance.name,
             "port": str(instance.state_file.current.port),
         }
-        if (
+        if not (
             selectors.items() <= values.items()
             and observation is not None
             and observation.state in (InstanceState.RUNNING, InstanceState.RELEASED)
-            and predicate(instance, observation)
         ):
+            continue
+        if predicate(instance, observation):
             instance.routed_at = time.monotonic()
             manifest = instance.configuration.manifest
             deposed_names = " ".join(item.instance for item in (manifest.predecessors if manifest else ()))
             headers = {"X-Ackctl-Instance": instance.name, "X-Ackctl-Deposed": deposed_names}
             return web.Response(text=f"{instance.name}\n", headers=headers)
+        if predicate is is_writable_primary and instance.write_refusal:
+            refusal = f"{instance.cluster}: {instance.write_refusal}"
+    if refusal:
+        return web.Response(status=503, text=f"{refusal}\n", headers={"X-Ackctl-Refusal": refusal})
     return web.Response(status=503, text=f"no matching instance is available as {request.path[1:]}\n")

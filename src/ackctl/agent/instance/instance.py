@@ -84,8 +84,8 @@ class HostServices:
     disk_limiters: DiskLimiters
     push_observation: Callable[[Observation], None]
     is_controller_connected: Callable[[], bool]
-    probe_controllers: Callable[[str], bool]
-    """Ping the controllers that drive a cluster, and return whether one of them answers in time."""
+    probe_controllers: Callable[[str, float], bool]
+    """Ping a cluster's controllers. Return whether one answers in time, and has since the given time."""
 
     def list_protected_paths(self, excluded: "Instance | None" = None) -> list[Path]:
         """Return the resolved paths of the agent's own files, and of each instance but `excluded`."""
@@ -147,6 +147,8 @@ class Instance:
         """The unapplied transactions would otherwise fill the disk."""
         self.token_renewal: asyncio.Task[LogContinuity] | None = None
         self.lease_expires_at = -math.inf
+        self.write_refusal: str | None = None
+        """Why this primary's gate has been closed for `TIMEOUTS.write_refusal` seconds or more."""
         self.last_held_set = EMPTY_GTID_SET
         self.last_running_observation: Observation | None = None
         self.position_file = PositionFile(

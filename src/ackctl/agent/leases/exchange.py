@@ -30,7 +30,9 @@ from ackctl.protocol.node.lease import (
     create_grant,
     extend_grant,
     get_answer_delay,
+    is_staleness_bounded,
     track_grant,
+    track_source_lease,
 )
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.transport.settings import SettingsError
@@ -61,6 +63,8 @@ class LeaseReply(Struct, frozen=True):
     waiting_sources: frozenset[str]
     """The primaries whose commits wait, and which therefore need current positions."""
     unleased_sources: frozenset[str] = frozenset()
+    """The primaries whose leases expired at least `TIMEOUTS.unleased_source` seconds ago."""
+    expired_sources: frozenset[str] = frozenset()
 
 
 class RoundTrip(Struct, frozen=True):
@@ -88,16 +92,19 @@ class LeaseGrantor:
 
     def handle_reply(self, reply: LeaseReply) -> None:
         source = self.grant.source.instance if self.grant.source else None
-        was_leased, is_leased = self.grant.is_source_leased, source not in reply.unleased_sources
-        self.grant = replace(self.grant, is_source_leased=is_leased)
-        if source in reply.waiting_sources or was_leased != is_leased:
+        previous = self.grant
+        self.grant = track_source_lease(
+            previous,
+            time.monotonic(),
+            is_expired=source in reply.expired_sources,
+            is_leased=source not in reply.unleased_sources,
+        )
+        if source in reply.waiting_sources or self.grant != previous:
             self.request_poll()
 
-    def is_source_leased(self, now: float, probe_controllers: Callable[[], bool]) -> bool:
-        """Without the source's agent, only a controller would tell this replica about a successor."""
-        return self.grant.is_source_leased and (
-            not self.grant.is_source_agent_lost(now) or probe_controllers()
-        )
+    def is_source_leased(self, now: float, probe_controllers: Callable[[float], bool]) -> bool:
+        """Return whether the source has a lease, or a controller's answers take its role."""
+        return is_staleness_bounded(self.grant, now, probe_controllers)
 
     def grant_lease(self, round_trip: RoundTrip) -> ReplicaReport:
         self.grant, progress = extend_grant(self.grant, round_trip.timestamp.time, round_trip.ended_at)
@@ -180,14 +187,13 @@ class LeaseExchange:
                     delay = advance_answer_delay(*previous, now)
                 reports[report.replica] = (now, replace(report.progress, answer_delay=delay))
         sources = {report.source for report in request.reports}
+        expired_sources = frozenset(item for item in sources if self._lease_expiries.get(item, now) < now)
         unleased_sources = frozenset(
-            source
-            for source in sources
-            if now - self._lease_expiries.get(source, now) >= TIMEOUTS.unleased_source
+            item for item in expired_sources if now - self._lease_expiries[item] >= TIMEOUTS.unleased_source
         )
         waiting_sources = frozenset(self._waiting_sources & sources)
         return msgspec.msgpack.encode(
-            LeaseReply(Timestamp(self._agent_run, now), waiting_sources, unleased_sources)
+            LeaseReply(Timestamp(self._agent_run, now), waiting_sources, unleased_sources, expired_sources)
         )
 
     async def _exchange_with_agent(self, address: str) -> None:

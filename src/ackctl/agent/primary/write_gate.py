@@ -1,6 +1,7 @@
 """Runs the actions of `decide_gate` on a primary, and writes its marker transactions. Needs no controller."""
 
 import asyncio
+import math
 
 from msgspec.structs import replace
 
@@ -10,7 +11,7 @@ from ackctl.agent.primary.lease_watchdog import LeaseWatchdog, publish_lease
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import EngineError
 from ackctl.engines.tcp_table import list_responsive_peer_ports
-from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.configuration import PrimaryRole, Role, WriteMode
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.gate_policy import (
@@ -60,6 +61,23 @@ class WriteGate:
         """Those that began after the last confirmation. Only they can be a barrier."""
         self._committed_barrier_set: GtidSet | None = None
         self._watchdog: LeaseWatchdog | None = None
+        self._closed_at = math.inf
+
+    def describe_refusal(self, role: Role, status: EngineStatus, now: float) -> str | None:
+        """Return the error for new writers, or None while the gate is open or has closed only recently."""
+        phase = self._state.phase
+        if not (isinstance(role, PrimaryRole) and isinstance(phase, Closed)):
+            self._closed_at = math.inf
+            return None
+        self._closed_at = min(self._closed_at, now)
+        if status.connected_acker_count < role.ack_count and role.write_mode is WriteMode.WRITABLE:
+            cause: ClosureCause | None = ClosureCause.TOO_FEW_ACKERS
+        else:
+            # A switchover and a promotion close the gate without a cause.
+            cause = phase.cause
+        if cause is None or now - self._closed_at < TIMEOUTS.write_refusal:
+            return None
+        return _describe_closure(cause, role, status)
 
     def stop_watchdog(self) -> None:
         """Take over its lease, and its closure of the gate."""
@@ -121,7 +139,7 @@ class WriteGate:
             acker_count = await self._count_responsive_ackers(status)
             gate_status = replace(gate_status, responsive_acker_count=acker_count)
         elif role.is_donor and not status.is_gate_open:
-            is_silent = not instance.host.probe_controllers(instance.cluster)
+            is_silent = not instance.host.probe_controllers(instance.cluster, -math.inf)
             gate_status = replace(gate_status, is_controller_silent=is_silent)
         self.stop_watchdog()
         self._state, actions = decide_gate(self._state, role, gate_status, read_at)

@@ -16,13 +16,13 @@ class ControllerProbe:
         self.clusters = clusters
         """The stream's subscriptions."""
         self._requested_at: float | None = None
-        self._sent_at = -math.inf
+        self._sent_at = self._answered_request_at = -math.inf
 
-    def check_responsiveness(self, now: float) -> bool:
-        """Request an answer, and return False if an earlier request is overdue."""
+    def check_responsiveness(self, now: float, since: float = -math.inf) -> bool:
+        """Request an answer. Return False if a request is overdue, or none from `since` on has an answer."""
         if self._requested_at is None:
             self._requested_at = now
-        return now - self._requested_at < TIMEOUTS.controller_probe
+        return now - self._requested_at < TIMEOUTS.controller_probe and self._answered_request_at >= since
 
     def take_ping(self, now: float) -> bool:
         """Return whether to send a ping. It is repeated, because a controller without a lease drops it."""
@@ -32,4 +32,5 @@ class ControllerProbe:
         return True
 
     def record_answer(self) -> None:
-        self._requested_at = None
+        if self._requested_at is not None:
+            self._answered_request_at, self._requested_at = self._requested_at, None

@@ -266,11 +266,11 @@ class Host:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def _probe_controllers(self, cluster: str) -> bool:
+    def _probe_controllers(self, cluster: str, since: float) -> bool:
         now = time.monotonic()
         probes = [probe for probe in self.controller_probes if cluster in probe.clusters]
         # Every probe is checked, so that their timeouts run concurrently.
-        return sum(probe.check_responsiveness(now) for probe in probes) > 0
+        return sum(probe.check_responsiveness(now, since) for probe in probes) > 0
 
     def _sum_served_write_rates(self) -> float:
         return sum(instance.pacing.get_served_write_rate() for instance in self.instances.values())

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -396,7 +397,7 @@ class IncarnationMonitor:
 
     def _is_source_leased(self) -> bool:
         host, cluster = self._instance.host, self._instance.cluster
-        return self._grantor.is_source_leased(time.monotonic(), lambda: host.probe_controllers(cluster))
+        return self._grantor.is_source_leased(time.monotonic(), partial(host.probe_controllers, cluster))
 
     def _is_drain_required(self) -> bool:
         """Return whether a replica must be drained whatever its status is."""
@@ -471,6 +472,7 @@ class IncarnationMonitor:
         for warning in self._warning_filter.select_new_warnings(status.warnings, now):
             instance.add_notice(warning.kind, warning.message)
         instance.last_held_set = status.held_set
+        instance.write_refusal = self._gate.describe_refusal(self._role, status, now)
         instance.admissions.set_replicas(status.allowed_replicas)
         instance.is_serving_reads = (
             isinstance(self._role, ReplicaRole)

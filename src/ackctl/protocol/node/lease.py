@@ -1,7 +1,7 @@
 """Rule 13: a primary's lease, and the grants of its replicas. Each time is from its own host's clock."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -112,6 +112,8 @@ class Grant(Struct, frozen=True, kw_only=True):
     """When the source's agent last answered, or the source was set."""
     source: Peer | None = None
     is_source_leased: bool = True
+    source_expired_at: float | None = None
+    """When the source's agent first reported that its lease had expired. None while it is valid."""
     is_acking: bool = False
     status: EngineStatus | None = None
 
@@ -138,9 +140,32 @@ def track_grant(grant: Grant, role: Role, status: EngineStatus, now: float) -> G
         answered_at=grant.answered_at if source == grant.source else now,
         source=source,
         is_source_leased=grant.is_source_leased or source != grant.source,
+        source_expired_at=grant.source_expired_at if source == grant.source else None,
         is_acking=isinstance(role, ReplicaRole) and role.acking,
         status=status,
     )
+
+
+def track_source_lease(grant: Grant, now: float, *, is_expired: bool, is_leased: bool) -> Grant:
+    """`is_leased` stays true for `TIMEOUTS.unleased_source` seconds after the expiry."""
+    expired_at = now if grant.source_expired_at is None else grant.source_expired_at
+    return replace(
+        grant,
+        is_source_leased=is_leased,
+        source_expired_at=expired_at if is_expired or not is_leased else None,
+    )
+
+
+def is_staleness_bounded(grant: Grant, now: float, probe_controllers: Callable[[float], bool]) -> bool:
+    """Return whether the replica would learn in time that its source has a successor.
+
+    The source's lease excludes a successor. Without it, a controller that answers would fence the replica
+    before a promotion. `probe_controllers` takes the time after which a controller must have answered. The
+    probes begin at the expiry, so a replica that is isolated with its source gets no additional time.
+    """
+    if grant.source_expired_at is not None and probe_controllers(grant.source_expired_at):
+        return True
+    return grant.is_source_leased and (not grant.is_source_agent_lost(now) or probe_controllers(-math.inf))
 
 
 def extend_grant(grant: Grant, primary_time: float, received_at: float) -> tuple[Grant, ReplicaProgress]:

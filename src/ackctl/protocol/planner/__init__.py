@@ -158,5 +158,10 @@ def _get_root_reason(view: ClusterView, reason: Reason) -> Reason:
         and not primary.is_gate_open
         and view.record.established_ack_count
     ):
-        return replace(reason, outage=GateClosed(view.record.ack_count, view.count_available_ackers()))
-    return reason
+        return replace(reason, outage=_explain_closed_gate(view))
+    return _explain_closed_gate(view) if isinstance(reason, GateClosed) else reason
+
+
+def _explain_closed_gate(view: ClusterView) -> GateClosed:
+    record = view.record
+    return GateClosed(record.ack_count, view.count_available_ackers(), record.name, record.spec.ack_floor)
