@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from ackctl.backup.errors import InvalidObjectError
+from ackctl.backup.errors import InvalidObjectError, UnknownKeyError
 from ackctl.backup.keys import KEY_ID_SIZE, KEY_SIZE, BackupKeys
 
 MAGIC = b"ackctlbk"
@@ -38,7 +38,7 @@ def open_object(keys: BackupKeys, cluster_id: str, name: str, data: bytes) -> by
     if version != FORMAT_VERSION:
         raise InvalidObjectError(f"{name} has format {version}; this ackctl reads format {FORMAT_VERSION}")
     if (key := keys.keys_by_id.get(key_id)) is None:
-        raise InvalidObjectError(
+        raise UnknownKeyError(
             f"{name} is encrypted with the key {key_id.hex()}, which is not in the key file; add that key"
         )
     associated_data = _build_associated_data(data[: HEADER.size], cluster_id, name)

@@ -21,5 +21,9 @@ class InvalidObjectError(BackupError):
     """An object is damaged, truncated, foreign, of a newer format, or encrypted with an unknown key."""
 
 
+class UnknownKeyError(InvalidObjectError):
+    pass
+
+
 class KeyFileError(BackupError):
     pass

@@ -1,17 +1,10 @@
 """The names of a cluster's objects, relative to URL/CLUSTER_NAME/CLUSTER_ID."""
 
-import secrets
-from datetime import UTC, datetime
-
 BACKUPS_DIRECTORY = "backups"
 LOG_DIRECTORY = "log"
+PARTS_DIRECTORY = "log-parts"
 SEGMENTS_PER_DIRECTORY = 1000
 """Two short listings find the newest segment of a long archive."""
-
-
-def create_backup_id(start_time: float) -> str:
-    """Return a unique ID that sorts by `start_time`."""
-    return f"{datetime.fromtimestamp(start_time, UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(4)}"
 
 
 def get_backup_directory(backup_id: str) -> str:
@@ -24,3 +17,7 @@ def get_manifest_name(backup_id: str) -> str:
 
 def get_segment_name(number: int) -> str:
     return f"{LOG_DIRECTORY}/{number // SEGMENTS_PER_DIRECTORY:09}/{number:012}"
+
+
+def get_part_name(number: int, upload_id: str, index: int) -> str:
+    return f"{PARTS_DIRECTORY}/{number // SEGMENTS_PER_DIRECTORY:09}/{number:012}-{upload_id}-{index}"

@@ -17,6 +17,7 @@ from ackctl.engines.clone_stream import CloneEndpoint
 from ackctl.engines.fallback_control import FallbackControl
 from ackctl.engines.row_hasher import RowHasher
 from ackctl.engines.suspect_file import SuspectFile
+from ackctl.engines.transaction_log import TransactionLog
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -230,6 +231,9 @@ class Engine(ABC):
     def get_row_hasher(self) -> RowHasher | None:
         """Return None if the engine cannot compare rows. It needs a connection, and ends with it."""
         return None
+
+    def get_transaction_log(self) -> TransactionLog:
+        raise EngineError(f"{type(self).__name__} cannot archive its log")
 
     def get_clone_precondition_error(self) -> str | None:
         """Return why no new instance can clone this one, with the remedy."""

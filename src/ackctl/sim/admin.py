@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import time
 import uuid
 from typing import Annotated, Any, cast
 
@@ -12,6 +13,7 @@ from ackctl.sim.clone import CloneRecipient, CloneStatus, read_stored_status
 from ackctl.sim.commit import MARKER_KEY
 from ackctl.sim.database import Database
 from ackctl.sim.peer import split_address
+from ackctl.sim.records import decode_batch, encode_batch, split_records
 from ackctl.sim.resp import MAX_REQUEST_SIZE, encode_error
 from ackctl.sim.row_views import RowViews
 
@@ -37,6 +39,7 @@ class Admin:
         self._database = database
         self._evidence = database.storage.evidence
         self._recipient: CloneRecipient | None = None
+        self._uploaded_records = b""
         self._row_views = RowViews(database.storage.table)
         self._stored_clone_status = read_stored_status(database.storage.directory)
 
@@ -169,6 +172,26 @@ class Admin:
             raise ValueError(refusal)
         for origin, number in GtidSet.parse(gtid_set).iterate_gtids():
             self._database.committer.commit_empty_transaction(str(uuid.UUID(origin)), number)
+
+    def upload_records(self, data: bytes, offset: int) -> None:
+        self._uploaded_records = self._uploaded_records[:offset] + data
+
+    def replay_records(self, transaction_count: int) -> None:
+        """Log and apply the first `transaction_count` uploaded transactions, as a receiver would."""
+        records, self._uploaded_records = self._uploaded_records, b""
+        storage, batches = self._database.storage, []
+        for payload in split_records(records):
+            batch = decode_batch(payload, time.monotonic())
+            count = min(batch.count, transaction_count)
+            transaction_count -= count
+            if count and not storage.log.held.contains_gtid(batch.origin, batch.first_number):
+                rows = {"keys": batch.keys[:count], "values": batch.values[:count]}
+                batches.append(msgspec.structs.replace(batch, count=count, **rows))
+        if batches:
+            storage.append_records(b"".join(map(encode_batch, batches)), batches, is_synced=True)
+            for batch in batches:
+                storage.table.apply_batch(batch)
+            storage.applied_position = storage.log.end_position
 
     def start_clone(self, donor_address: str, rate_limit: PositiveInteger) -> None:
         split_address(donor_address)

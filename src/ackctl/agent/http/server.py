@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 import msgspec
 from aiohttp import web
 
+from ackctl.agent.archive.log_sources import LOG_CHUNK_PATH, serve_log_chunk
 from ackctl.agent.http.health import check_health, is_serving_replica, is_writable_primary
 from ackctl.agent.http.option_routes import check_options
 from ackctl.agent.http.stream import ControllerStream
@@ -124,6 +125,7 @@ async def serve_host(host: Host) -> AsyncIterator[str]:
     application.router.add_get(WRITE_STATE_PATH, routes.read_write_state)
     application.router.add_post(SOURCE_PATH, routes.ensure_clone_source)
     application.router.add_post(MASTER_KEYS_PATH, functools.partial(serve_master_keys, host.instances))
+    application.router.add_post(LOG_CHUNK_PATH, functools.partial(serve_log_chunk, host.instances))
     LeaseServer(host.leases.answer_request).add_routes(application)
     ImportRoutes(host).add_routes(application)
     RowRoutes(host.instances, host.jobs).add_routes(application)

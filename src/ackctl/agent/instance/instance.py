@@ -38,6 +38,8 @@ from ackctl.agent.timing import RATE_WINDOW, wait_for_event
 from ackctl.engines.interface import Engine, EngineError, InstanceContext, ProcessState
 from ackctl.engines.log_volumes import load_layout, may_be_unmounted
 from ackctl.engines.process_identity import read_process_identity
+from ackctl.protocol.archive import AckEvidence
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance import provisioning
@@ -150,6 +152,8 @@ class Instance:
         self.write_refusal: str | None = None
         """Why this primary's gate has been closed for `TIMEOUTS.write_refusal` seconds or more."""
         self.last_held_set = EMPTY_GTID_SET
+        self.ack_evidence = AckEvidence()
+        self.archive_status: ArchiveStatus | None = None
         self.last_running_observation: Observation | None = None
         self.position_file = PositionFile(
             state_file.directory, LogPosition(state_file.current.log_continuity)

@@ -15,6 +15,7 @@ from typing import Any
 import aiohttp
 import structlog
 
+from ackctl.agent.archive.archiver import archive_log_forever
 from ackctl.agent.instance.instance import OPERATION_ERRORS, HostServices, Instance
 from ackctl.agent.instance.state_file import STATE_FILE_NAME, DamagedStateError, StateFile, StoredState
 from ackctl.agent.jobs.scheduler import JobScheduler
@@ -238,6 +239,7 @@ class Host:
             sources.renew_grants_forever(),
             instance.pacing.poll_primary_forever(),
             pace_first_start(instance),
+            archive_log_forever(instance),
             maintain_bases(instance, lambda: self.disk.report),
             Supervisor(instance).run(),
             self.disk.monitor_instance(instance),

@@ -58,6 +58,7 @@ from ackctl.agent.timing import (
     get_wait_poll_interval,
 )
 from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.protocol.archive import advance_ack_evidence
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     Configuration,
@@ -438,6 +439,14 @@ class IncarnationMonitor:
         role_fields: dict[str, Any]
         if isinstance(self._role, PrimaryRole):
             instance.pacing.ack_waits.add_status(status, now)
+            if configuration := self._applied_configuration:
+                instance.ack_evidence = advance_ack_evidence(
+                    instance.ack_evidence,
+                    instance.state_file.current.guarantee,
+                    status,
+                    time.time() - (now - self._read_at),
+                    configuration.version,
+                )
             self._commit_meter = self._commit_meter or CommitMeter()
             role_fields = {
                 "ack_count": status.ack_count,

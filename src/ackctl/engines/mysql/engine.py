@@ -28,6 +28,7 @@ from ackctl.engines.interface import (
 )
 from ackctl.engines.log_volumes import find_volume_error
 from ackctl.engines.mysql.accounts import password_rotation
+from ackctl.engines.mysql.archive.binary_log import BinaryLog
 from ackctl.engines.mysql.batches.commit import needs_branch_recovery
 from ackctl.engines.mysql.batches.log_gap import get_run_marker_path
 from ackctl.engines.mysql.batches.runner import BatchRunner, RetrySchedule, finish_batches
@@ -727,6 +728,9 @@ class MysqlEngine(Engine):
 
     def get_row_hasher(self) -> MysqlRowHasher:
         return self._connection.row_hasher
+
+    def get_transaction_log(self) -> BinaryLog:
+        return BinaryLog(self.context, self._get_log_base("log_bin"))
 
     def get_clone_precondition_error(self) -> str | None:
         return self._current_connection.donor_monitor.precondition_error if self._current_connection else None

@@ -32,6 +32,7 @@ from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.engines.sim.fallback_control import SimFallbackControl
 from ackctl.engines.sim.hasher import SimRowHasher
 from ackctl.engines.sim.session import AdminSession
+from ackctl.engines.sim.transaction_log import SimTransactionLog
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
 from ackctl.protocol.log.tail import CutTail
@@ -329,6 +330,9 @@ class SimEngine(Engine):
         if self._session is None:
             raise EngineError(f"{self.context.instance} is not connected")
         return SimRowHasher(self._session)
+
+    def get_transaction_log(self) -> SimTransactionLog:
+        return SimTransactionLog(self.context.data_directory, self._call_method)
 
     def get_clone_endpoint(self) -> SimCloneEndpoint:
         link_path = self._runtime_directory.absolute() / LINK_FILE

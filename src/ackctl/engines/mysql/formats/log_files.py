@@ -24,11 +24,19 @@ _BLOCK_SIZE = 16
 _VERSION, _KEY_ID_FIELD, _PASSWORD_FIELD, _VECTOR_FIELD = 1, 1, 2, 3
 
 
+def _apply_cipher(password: bytes, position: int, data: bytes) -> bytes:
+    """Encrypt or decrypt `data`, which is at the log position `position`."""
+    digest, (block_index, block_offset) = hashlib.sha512(password).digest(), divmod(position, _BLOCK_SIZE)
+    cipher = Cipher(
+        algorithms.AES(digest[:32]), modes.CTR(digest[32:40] + block_index.to_bytes(8))
+    ).decryptor()
+    cipher.update(bytes(block_offset))
+    return cipher.update(data)
+
+
 class _DecryptingReader(io.RawIOBase):
     def __init__(self, file: io.FileIO, password: bytes) -> None:
-        digest = hashlib.sha512(password).digest()
-        self._file, self._position = file, 0
-        self._algorithm, self._nonce = algorithms.AES(digest[:32]), digest[32:40]
+        self._file, self._position, self._password = file, 0, password
 
     def readable(self) -> bool:
         return True
@@ -42,10 +50,8 @@ class _DecryptingReader(io.RawIOBase):
         return self._position
 
     def readinto(self, buffer: Any) -> int:
-        block_index, block_offset = divmod(self._position, _BLOCK_SIZE)
-        decryptor = Cipher(self._algorithm, modes.CTR(self._nonce + block_index.to_bytes(8))).decryptor()
-        decryptor.update(bytes(block_offset))
-        data = decryptor.update(os.pread(self._file.fileno(), len(buffer), _HEADER_SIZE + self._position))
+        data = os.pread(self._file.fileno(), len(buffer), _HEADER_SIZE + self._position)
+        data = _apply_cipher(self._password, self._position, data)
         buffer[: len(data)] = data
         self._position += len(data)
         return len(data)
@@ -77,6 +83,15 @@ def open_log(path: Path, keyring_path: Path) -> BinaryIO:
     except BaseException:
         file.close()
         raise
+
+
+def append_to_log(path: Path, keyring_path: Path, data: bytes) -> None:
+    """The server must have closed the file."""
+    with path.open("r+b") as file:
+        header, size = file.read(_HEADER_SIZE), file.seek(0, os.SEEK_END)
+        if header.startswith(_ENCRYPTED_MAGIC):
+            data = _apply_cipher(_decrypt_password(path, header, keyring_path), size - _HEADER_SIZE, data)
+        file.write(data)
 
 
 def get_header_size(path: Path) -> int:

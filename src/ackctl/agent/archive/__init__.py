@@ -1,0 +1,1 @@
+"""The log archive: its writer, its retention and its replay."""

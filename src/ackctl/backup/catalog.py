@@ -1,0 +1,142 @@
+"""What a repository can restore, and the deletion of what its retention no longer needs."""
+
+import asyncio
+import contextlib
+import functools
+import operator
+import time
+from dataclasses import dataclass
+
+from ackctl.backup.errors import BackupError, InvalidObjectError
+from ackctl.backup.layout import get_backup_directory, get_manifest_name
+from ackctl.backup.manifest import list_manifests
+from ackctl.backup.repository import Repository
+from ackctl.backup.segments import delete_segments, find_last_number, list_runs, read_segment, search_run
+from ackctl.protocol import archive
+from ackctl.protocol.archive import RestorableInterval, RestorePlan, Run
+from ackctl.protocol.backup import BackupManifest
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+
+ARCHIVE_WAIT_TIMEOUT = 15.0
+"""Seconds for which a restore waits for a running cluster's archive to reach its target."""
+MAX_LIVE_ARCHIVE_AGE = 60.0
+POLL_INTERVAL = 0.5
+
+
+@dataclass(frozen=True)
+class Catalog:
+    backups: list[BackupManifest]
+    runs: list[Run]
+    errors: list[str]
+    """One for each manifest or segment that was found unreadable."""
+    is_end_readable: bool
+
+    @functools.cached_property
+    def intervals(self) -> list[RestorableInterval]:
+        return archive.list_intervals(self.backups, self.runs)
+
+    def is_newest(self, interval: RestorableInterval) -> bool:
+        """Return False if the repository has, or may have, later transactions."""
+        is_complete = self.is_end_readable and (interval.run is not None or not self.errors)
+        return is_complete and all(run.last.end_time <= interval.end_time for run in self.runs)
+
+
+async def load_catalog(repository: Repository) -> Catalog:
+    manifests = await list_manifests(repository)
+    runs, segment_errors = await list_runs(repository)
+    return Catalog(
+        [item for item in manifests if isinstance(item, BackupManifest)],
+        runs,
+        [
+            *(str(item) for item in manifests if isinstance(item, InvalidObjectError)),
+            *segment_errors.values(),
+        ],
+        is_end_readable=max(segment_errors, default=-1) <= (runs[-1].last.number if runs else -1),
+    )
+
+
+def parse_gtid(text: str | None) -> GtidSet:
+    try:
+        gtid_set = EMPTY_GTID_SET if text is None else GtidSet.parse(text)
+        if text is None or [first == last for _, first, last in gtid_set.iterate_intervals()] == [True]:
+            return gtid_set
+    except ValueError:
+        pass
+    raise BackupError(f"before_gtid={text!r} is invalid; expected one GTID, as UUID:NUMBER")
+
+
+async def _wait_for_archive(repository: Repository, to_time: float | None, before_set: GtidSet) -> None:
+    now, deadline = time.time(), time.monotonic() + ARCHIVE_WAIT_TIMEOUT
+    while time.monotonic() < deadline and (number := await find_last_number(repository)) is not None:
+        last = await read_segment(repository, number)
+        is_reached = last.end_time >= (to_time or now) or (before_set and before_set <= last.end_set)
+        if is_reached or last.end_time < now - MAX_LIVE_ARCHIVE_AGE:
+            return
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+async def _find_first_segment(repository: Repository, run: Run, applied_set: GtidSet) -> int:
+    return await search_run(repository, run, lambda segment: not segment.end_set <= applied_set)
+
+
+async def plan_restore(
+    repository: Repository, to_time: float | None, before_gtid: str | None
+) -> tuple[BackupManifest, RestorePlan]:
+    """Raise BackupError if the point is unreachable. Without `to_time` or `before_gtid` it is the newest."""
+    before_set = parse_gtid(before_gtid)
+    with contextlib.suppress(InvalidObjectError):
+        await _wait_for_archive(repository, to_time, before_set)
+    catalog = await load_catalog(repository)
+    interval = archive.select_interval(catalog.intervals, to_time, before_set)
+    if interval is None or (to_time is None and not before_set and not catalog.is_newest(interval)):
+        raise BackupError(
+            "; ".join([_describe_refusal(repository, catalog, to_time, before_set), *catalog.errors])
+        )
+    backup, run = interval.backup, interval.run
+    if run is None:
+        return backup, RestorePlan(backup_id=backup.backup_id)
+    last_segment = run.last.number
+    if before_set:
+        last_segment = await search_run(repository, run, lambda segment: before_set <= segment.end_set)
+    elif to_time is not None:
+        last_segment = await search_run(repository, run, lambda segment: segment.end_time > to_time)
+    return backup, RestorePlan(
+        backup_id=backup.backup_id,
+        first_segment=await _find_first_segment(repository, run, backup.gtid_set),
+        last_segment=last_segment,
+        to_time=to_time,
+        before_gtid=before_gtid,
+    )
+
+
+def _describe_refusal(
+    repository: Repository, catalog: Catalog, to_time: float | None, before_set: GtidSet
+) -> str:
+    if not catalog.intervals:
+        return f"{repository.url} has no usable backup"
+    if to_time is not None:
+        cause = f"to_time={archive.format_time(to_time)} cannot be restored"
+    elif not before_set:
+        cause = "the newest transactions cannot be restored, so name a time with --to-time"
+    elif any(before_set <= run.last.end_set for run in catalog.runs):
+        cause = f"before_gtid={before_set} follows no backup without a gap in the archive"
+    else:
+        cause = f"before_gtid={before_set} is not in the archive"
+    return f"{cause}; {repository.url} can restore {archive.describe_intervals(catalog.intervals)}"
+
+
+async def apply_retention(repository: Repository, catalog: Catalog, oldest_time: float) -> bool:
+    """Delete what no restore to `oldest_time` or later needs. Return whether a backup was deleted."""
+    if (retained := archive.find_retained_intervals(catalog.intervals, oldest_time)) is None:
+        return False
+    first_run = min((item.run for item in retained if item.run), key=lambda run: run.first.number)
+    common_set = functools.reduce(
+        operator.and_, (item.backup.gtid_set for item in retained if item.run == first_run)
+    )
+    expired_ids = [item.backup_id for item in catalog.backups if item.finished_at < retained[0].start_time]
+    for backup_id in expired_ids:
+        await repository.delete([get_manifest_name(backup_id)])
+        directory = get_backup_directory(backup_id)
+        await repository.delete([f"{directory}/{name}" for name in await repository.list_names(directory)])
+    await delete_segments(repository, await _find_first_segment(repository, first_run, common_set))
+    return bool(expired_ids)

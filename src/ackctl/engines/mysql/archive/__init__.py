@@ -1,0 +1,1 @@
+"""Reads the binary log for the log archive, and replays that."""

@@ -1,0 +1,98 @@
+"""Reads the binary log's files, so the archive costs the server no session, lock or dump thread."""
+
+import struct
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import BinaryIO
+
+from ackctl.engines.interface import InstanceContext
+from ackctl.engines.mysql.archive.replay import replay_parts
+from ackctl.engines.mysql.formats import binlog_events as events
+from ackctl.engines.mysql.formats.log_files import open_log
+from ackctl.engines.mysql.formats.logged_transactions import (
+    create_preamble,
+    decode_gtid_set,
+    iterate_transactions,
+)
+from ackctl.engines.mysql.log.export import list_log_files
+from ackctl.engines.transaction_log import (
+    CHUNK_SIZE,
+    GtidCollector,
+    LogChunk,
+    LogCursor,
+    MissingLogError,
+    ReplayLimit,
+    TransactionLog,
+    create_membership_test,
+)
+from ackctl.protocol.gtid import GtidSet
+
+_MAGIC_SIZE = 4
+_FORMAT_ERRORS = (ValueError, LookupError, struct.error)
+
+
+def _read_event(file: BinaryIO, event_type: int) -> bytes:
+    header = file.read(events.HEADER_SIZE)
+    if len(header) == events.HEADER_SIZE and header[events.TYPE_OFFSET] == event_type:
+        (size,) = events.SIZE_FIELD.unpack_from(header, events.SIZE_OFFSET)
+        if len(event := header + file.read(max(0, size - events.HEADER_SIZE))) == size:
+            return event
+    raise MissingLogError(f"a log file lacks its event with {event_type=}")
+
+
+def _read_description(file: BinaryIO) -> bytes:
+    file.seek(_MAGIC_SIZE)
+    return _read_event(file, events.FORMAT_DESCRIPTION)
+
+
+class BinaryLog(TransactionLog):
+    def __init__(self, context: InstanceContext, log_base: Path) -> None:
+        self._context, self._log_base = context, log_base
+
+    def list_paths(self) -> list[Path]:
+        return list_log_files(self._log_base)
+
+    def open_file(self, path: Path) -> BinaryIO:
+        return open_log(path, self._context.keyring_path)
+
+    def read_header(self, file: BinaryIO) -> GtidSet:
+        _read_description(file)
+        try:
+            return decode_gtid_set(_read_event(file, events.PREVIOUS_GTIDS)[events.HEADER_SIZE :])
+        except _FORMAT_ERRORS as error:
+            raise MissingLogError(f"the header of a log file is damaged: {error}") from error
+
+    def scan_file(self, file: BinaryIO, cursor: LogCursor, needed_set: GtidSet) -> LogChunk | None:
+        name, offset, pending_size = cursor.file_name, cursor.offset, cursor.pending_size
+        preamble = b"" if pending_size else create_preamble(_read_description(file))
+        file.seek(offset)
+        data = file.read(min(pending_size or CHUNK_SIZE, CHUNK_SIZE))
+        if pending_size:
+            return (
+                LogChunk(LogCursor(name, offset + len(data), pending_size - len(data)), data)
+                if data
+                else None
+            )
+        is_needed, remaining_count = create_membership_test(needed_set), len(needed_set)
+        collector, parts, position, last_time = GtidCollector(), [], 0, 0.0
+        try:
+            for start, end, origin, number, time in iterate_transactions(data):
+                if is_needed(origin, number):
+                    if end > len(data) and start:
+                        break  # Only a transaction that exceeds a chunk is split.
+                    collector.add_gtid(origin, number)
+                    parts.append(data[start:end])
+                    remaining_count, last_time = remaining_count - 1, time
+                position = end
+                if not remaining_count:
+                    break
+        except _FORMAT_ERRORS as error:
+            raise MissingLogError(f"{name} is damaged at offset={offset + position}: {error}") from error
+        if not parts:
+            return LogChunk(LogCursor(name, offset + position)) if position else None
+        pending_size = max(0, position - len(data)) if len(parts[0]) == len(data) else 0
+        cursor = LogCursor(name, offset + position - pending_size, pending_size)
+        return LogChunk(cursor, b"".join([preamble, *parts]), collector.get_set(), last_time)
+
+    async def replay_parts(self, parts: AsyncIterator[bytes], limit: ReplayLimit) -> None:
+        await replay_parts(self._context, parts, limit)

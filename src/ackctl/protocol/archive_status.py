@@ -1,0 +1,20 @@
+"""What a primary's agent reports about the log archive."""
+
+from msgspec import Struct
+
+from ackctl.protocol.gtid import GtidSet
+
+
+class ArchiveStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Each default means that the agent has not read that value from the bucket."""
+
+    archived_set: GtidSet | None = None
+    """The archive needs none of these transactions from any log."""
+    archived_until: float | None = None
+    restorable_since: float | None = None
+    """A restore can reach each time from this one to `archived_until`."""
+    needs_backup: bool = False
+    """No backup lies after the archive's last gap."""
+    last_backup_id: str | None = None
+    last_backup_at: float | None = None
+    error: str | None = None
