@@ -203,17 +203,20 @@ async def test_unreadable_log_suspects_all_tables_once_a_dependent_one_has_chang
 
 async def test_scan_that_hangs_reports_a_failure(mysql_cluster, monkeypatch):
     (primary,) = await start_cluster(mysql_cluster)
+    # The first scan has the default timeout, so it must end before the patch.
+    primary.engine.request_table_scan(1)
+    await primary.wait_for_status(lambda status: status.table_scan_number == 1)
     with monkeypatch.context() as patch:
         patch.setattr(dependent_tables, "FAILURE_TIMEOUT", 0.1)
         patch.setattr(dependent_tables, "SCAN_TIMEOUT", 0.2)
         patch.setattr(
             dependent_tables, "list_dependent_tables", lambda session: session.execute("DO SLEEP(3600)")
         )
-        primary.engine.request_table_scan(1)
+        primary.engine.request_table_scan(2)
         status = await primary.wait_for_status(lambda status: status.table_scan_error)
     assert "TimeoutError" in status.table_scan_error
-    primary.engine.request_table_scan(2)
-    await primary.wait_for_status(lambda status: status.table_scan_number == 2)
+    primary.engine.request_table_scan(3)
+    await primary.wait_for_status(lambda status: status.table_scan_number == 3)
 
 
 async def test_fenced_replica_suspects_a_conversion_that_its_lost_primary_has_not_reported(series_cluster):

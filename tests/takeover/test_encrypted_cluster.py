@@ -102,10 +102,13 @@ def test_no_key_exists_only_in_a_shared_keyring(fleet, start_servers, mysqld_pat
     # The former service starts a server with the shared file again.
     kill_processes([fleet.find_process("host-2")])
     replicas[0].kill()
+    earlier_keys = (tmp_path / "keyring").read_bytes()
     replicas[0].start()
     replicas[0].wait_until_running()
     process, server_uuid = replicas[0].find_process(), replicas[0].read_variable("server_uuid")
     if reuses_uuid:
+        # Another server's write erases the key that this start has created.
+        (tmp_path / "keyring").write_bytes(earlier_keys)
         os.utime(Path(replicas[0].read_variable("datadir"), "auto.cnf"), (0, 0))
     fleet.start_process("host-2")
     wait_until(lambda: replicas[0].find_process() not in (None, process), "a restart", TIMEOUT)
