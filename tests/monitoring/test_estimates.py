@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ackctl.controller.monitoring.progress import PhaseTracker, estimate_remaining_seconds
 from ackctl.protocol import commands
+from ackctl.protocol.durations import CACHE_LOAD_RATE, PAGE_RECOVERY_RATE, CloneDurations
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityState
 from ackctl.protocol.observation import CloneTiming
@@ -51,6 +52,53 @@ def test_copy_is_estimated_at_the_rate_of_its_slowest_host(role, declared, learn
     fleet.advance_cluster(commands.declare_spec(record, replace(SPEC, replicas=3)), [NOW])
     view = ClusterView(fleet.records["pay"], fleet.observations["pay"], NOW)
     assert estimate_remaining_seconds(view, (), resources) == expected
+
+
+@pytest.mark.parametrize(
+    ("disk_bandwidths", "copy_rate", "recovery_seconds", "warm_up_seconds"),
+    [
+        ({}, 0, 12e9 / PAGE_RECOVERY_RATE, 60e9 / CACHE_LOAD_RATE),
+        ({"donor": 160 * 10**6}, 0, 12e9 / PAGE_RECOVERY_RATE, 60e9 / CACHE_LOAD_RATE),
+        ({"recipient": 160 * 10**6}, 0, 2 * 12e9 / 120e6, 60e9 / 120e6),
+        ({}, SPEC.max_clone_rate, 12e9 / PAGE_RECOVERY_RATE, 0),
+    ],
+)
+def test_estimate_includes_the_recovery_of_dirty_pages_and_a_warm_up_that_no_clone_has_timed(
+    disk_bandwidths, copy_rate, recovery_seconds, warm_up_seconds
+):
+    fleet = ModeledFleet("pay")
+    (plan,) = fleet.preview_resize("pay", replicas=3).clusters
+    hosts = {
+        "recipient": plan.hosts[0],
+        "donor": fleet.records["pay"].instances[plan.donors[0]].placement.host,
+    }
+    for role, bandwidth in disk_bandwidths.items():
+        fleet.resources.capacities[hosts[role]] = HostCapacity(
+            disk_read_bandwidth=bandwidth, disk_write_bandwidth=bandwidth
+        )
+
+    def estimate_growth(**sizes):
+        timing = CloneTiming(setup_seconds=0, restart_seconds=0, copy_rate=copy_rate)
+        fleet.observations["pay"] = {
+            name: replace(observation, clone_timing=timing, data_size=10**11, recovery_size=10**9, **sizes)
+            for name, observation in fleet.observations["pay"].items()
+        }
+        return fleet.preview_resize("pay", replicas=3).estimated_seconds
+
+    clean_seconds, dirty_seconds = estimate_growth(), estimate_growth(dirty_size=12 * 10**9)
+    assert dirty_seconds - clean_seconds == pytest.approx(recovery_seconds, abs=2)
+    assert estimate_growth(cached_size=60 * 10**9) - dirty_seconds == pytest.approx(warm_up_seconds, abs=2)
+
+
+def test_catch_up_overlaps_the_estimated_warm_up():
+    observation = replace(
+        ModeledFleet("pay").observations["pay"]["pay-2"],
+        clone_timing=CloneTiming(setup_seconds=0, restart_seconds=100),
+        data_size=10**11,
+        cached_size=300 * CACHE_LOAD_RATE,
+    )
+    durations = CloneDurations(SPEC, [observation], COMMIT_RATE)
+    assert (durations.catch_up_seconds, durations.warm_up_seconds) == pytest.approx((100, 200))
 
 
 def list_catch_up_estimates(apply_rates):

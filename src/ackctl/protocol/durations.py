@@ -18,6 +18,12 @@ DEFAULT_TIMINGS: dict[EngineName, CloneTiming] = {
 
 RECOVERY_RATE = 26 * 1024**2
 """Bytes per second at which MySQL replays its redo log. journal/decisions/dry-run.md has the measurements."""
+PAGE_RECOVERY_RATE = 120 * 1000**2
+"""Bytes of dirty pages per second that a recovery reads, changes and writes, beside `RECOVERY_RATE`."""
+PAGE_RECOVERY_WRITE_COUNT = 2
+"""A recovered page also passes the doublewrite buffer."""
+CACHE_LOAD_RATE = 200 * 1000**2
+"""Bytes per second at which a new replica fills its buffer pool."""
 MIN_MEASURED_RECOVERY_SIZE = 64 * 1024**2
 """The start of the process dominates a restart that replays less."""
 BOTTLENECK_SHARE = 0.9
@@ -55,6 +61,8 @@ class CopyLimits(NamedTuple):
 
     data_rate: float = math.inf
     link_rate: float = math.inf
+    recipient_disk_rate: float = math.inf
+    """Also limits the recovery and the warm-up."""
 
 
 UNLIMITED_COPY = CopyLimits()
@@ -91,15 +99,18 @@ def _estimate_link_share(
     return min(share, statistics.median(delta_shares or [share * DEFAULT_CHANGED_SHARE]))
 
 
-def _estimate_restart(timings: Collection[CloneTiming], recovery_size: float) -> float:
-    """Prefer the replay rate of an earlier clone to `RECOVERY_RATE`."""
+def _estimate_restart(
+    timings: Collection[CloneTiming], recovery_size: float, dirty_page_seconds: float = 0.0
+) -> float:
+    """Prefer the replay rate of an earlier clone to `RECOVERY_RATE` and `dirty_page_seconds`."""
     if measured := [timing for timing in timings if timing.recovery_size >= MIN_MEASURED_RECOVERY_SIZE]:
         start_seconds = DEFAULT_TIMINGS["mysql"].restart_seconds
         return start_seconds + recovery_size * statistics.median(
             max(0.0, timing.restart_seconds - start_seconds) / timing.recovery_size for timing in measured
         )
+    seconds_per_byte = 1 / RECOVERY_RATE + dirty_page_seconds / max(1.0, recovery_size)
     return statistics.median(
-        timing.restart_seconds + max(0, recovery_size - timing.recovery_size) / RECOVERY_RATE
+        timing.restart_seconds + max(0, recovery_size - timing.recovery_size) * seconds_per_byte
         for timing in timings
     )
 
@@ -135,6 +146,7 @@ class CloneDurations:
         self._link_share = _estimate_link_share(observations, rate_timings, has_basis=has_basis)
         limited_rate = min(limits.data_rate, limits.link_rate / self._link_share)
         self._max_data_rate = min(max(self._max_rate, MAX_ENCODED_RATE), limited_rate)
+        has_timed_data = bool(rate_timings)
         rate_timings = rate_timings or list(fleet_timings)
         self.is_copy_rate_assumed = (
             not rate_timings and spec.engine != "sim" and limited_rate * self._link_share >= self._max_rate
@@ -146,8 +158,11 @@ class CloneDurations:
         self._clone_size = self._data_size + changed_size + self._recovery_size
         self.page_copy = PageCopy(round(changed_size), changed_size / self._copy_rate)
         self.link_size = round(self._clone_size * self._link_share)
-        self.restart_seconds = _estimate_restart(timings, self._recovery_size)
-        recovery_sizes = [item.recovery_size for item in observations if item.data_size] or [0]
+        running = [item for item in observations if item.data_size]
+        page_rate = min(PAGE_RECOVERY_RATE, limits.recipient_disk_rate / PAGE_RECOVERY_WRITE_COUNT)
+        dirty_size = statistics.median([item.dirty_size for item in running] or [0])
+        self.restart_seconds = _estimate_restart(timings, self._recovery_size, dirty_size / page_rate)
+        recovery_sizes = [item.recovery_size for item in running] or [0]
         self.crash_recovery_seconds = _estimate_restart(timings, statistics.median(recovery_sizes))
         if isinstance(settings, SimSettings) and not any(item.clone_timing for item in observations):
             self.setup_seconds += settings.start_time
@@ -169,9 +184,13 @@ class CloneDurations:
         self.catch_up_factor = commit_rate / (apply_rate - commit_rate)
         """The catch-up for each second of commits."""
         self.catch_up_seconds = backlog_seconds * self.catch_up_factor
-        self.warm_up_seconds = min(
-            spec.warm_up_timeout, statistics.median(timing.warm_up_seconds for timing in timings)
-        )
+        warm_up_seconds = statistics.median(timing.warm_up_seconds for timing in timings)
+        if not has_timed_data:
+            # The load runs beside the catch-up.
+            cached_size = statistics.median([item.cached_size for item in running] or [0])
+            load_seconds = cached_size / min(CACHE_LOAD_RATE, limits.recipient_disk_rate)
+            warm_up_seconds = max(warm_up_seconds, load_seconds - self.catch_up_seconds)
+        self.warm_up_seconds = min(spec.warm_up_timeout, warm_up_seconds)
 
     def estimate_clone(
         self, progress: CloneProgress | None, throttle: Throttle | None = None, now: float = 0.0

@@ -158,6 +158,10 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     redo_rate: int = 0
     page_write_rate: int = 0
     """Bytes per second of recovery log, and of data pages. A clone copies what is written while it runs."""
+    cached_size: int = 0
+    """Bytes of pages in memory, which a clone of this instance loads before it serves."""
+    dirty_size: int = 0
+    """The part of `cached_size` that `recovery_size` has changed, and that a recovery reads and writes."""
     clone_precondition_error: str | None = field(default=None, name="clone_obstacle")
     """Why no clone of this instance can succeed."""
     lacks_shutdown_guard: bool = False
@@ -285,6 +289,8 @@ STATISTIC_FIELDS = (
     "recovery_size",
     "redo_rate",
     "page_write_rate",
+    "cached_size",
+    "dirty_size",
     "lag_seconds",
     "apply_rate",
     "backlog",

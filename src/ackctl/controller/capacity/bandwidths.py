@@ -25,7 +25,7 @@ def compute_copy_limits(
     order = recipient.clone_order
     members = [record.instances.get(name) for name, _ in order.chain.members] if order and order.chain else []
     donor = record.instances.get(order.donor.instance) if order else None
-    data_rate = link_rate = math.inf
+    data_rate = link_rate = recipient_rate = math.inf
     for instance in filter(None, (recipient, *members, donor)):
         if (host := hosts.get(instance.placement.host)) is None:
             continue
@@ -37,5 +37,6 @@ def compute_copy_limits(
         )
         request_rate = (spec.disk_iops or iops or math.inf) * MAX_REQUEST_SIZE
         data_rate = min(data_rate, spec.disk_bandwidth or bandwidth or math.inf, request_rate)
+        recipient_rate = data_rate if instance is recipient else recipient_rate
         link_rate = min(link_rate, spec.link_bandwidth or reported.link_bandwidth or math.inf)
-    return CopyLimits(DISK_SHARE * data_rate, LINK_SHARE * link_rate)
+    return CopyLimits(DISK_SHARE * data_rate, LINK_SHARE * link_rate, DISK_SHARE * recipient_rate)

@@ -266,6 +266,8 @@ class StatusReader:
             recovery_size=self._write_volume.recovery_size,
             redo_rate=self._write_volume.redo_rate,
             page_write_rate=self._write_volume.page_write_rate,
+            cached_size=self._write_volume.cached_size,
+            dirty_size=self._write_volume.dirty_size,
             is_gate_open=not variables["offline_mode"],
             is_read_only=bool(variables["read_only"]),
             keeps_readers=keeps_readers,

@@ -33,6 +33,8 @@ class EngineStatus(Struct, frozen=True, kw_only=True):
     recovery_size: int = 0
     redo_rate: int = 0
     page_write_rate: int = 0
+    cached_size: int = 0
+    dirty_size: int = 0
     activities: dict[ActivityKind, ActivitySample] = {}
     """The activities that have pending work."""
     settings: SettingsReport | None = None
