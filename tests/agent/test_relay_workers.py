@@ -117,7 +117,7 @@ async def test_worker_gets_no_job_after_its_core_is_withdrawn():
 
 @pytest.mark.parametrize(
     ("core_count", "load", "expected_count"),
-    [(8, 0.3, 0), (8, 0.5, 1), (8, 1.0, 2), (8, 3.5, 6), (4, 3.5, 3), (1, 1.0, 0), (64, 20.0, 8)],
+    [(8, 0.3, 0), (8, 0.5, 1), (8, 1, 2), (8, 3.5, 6), (4, 3.5, 4), (2.2, 1, 2), (1, 1, 0), (64, 20, 8)],
 )
 async def test_worker_count_follows_the_load_and_the_grant(monkeypatch, core_count, load, expected_count):
     times = [0.0]

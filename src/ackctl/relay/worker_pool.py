@@ -97,16 +97,20 @@ class WorkerPool:
 
     def add_workers(self, worker_count: int) -> None:
         """Start workers until there are `worker_count`, within the core limit. Idle ones exit."""
-        while len(self._tasks) < min(worker_count, int(self._get_job_core_count())):
+        while len(self._tasks) < min(worker_count, self._get_max_worker_count()):
             self._tasks.add(task := asyncio.create_task(self._run_worker()))
             task.add_done_callback(self._tasks.remove)
 
     def _get_job_core_count(self) -> float:
         return min(self._get_core_count() * JOB_CORE_SHARE, MAX_WORKER_COUNT)
 
+    def _get_max_worker_count(self) -> int:
+        """The granted rate enforces the fraction of a core. With less than one, the thread suffices."""
+        return math.ceil(core_count) if (core_count := self._get_job_core_count()) > 1 else 0
+
     def _dispatch_jobs(self) -> None:
         workers = [worker for worker in self._workers if not worker.is_killed]
-        del workers[int(self._get_job_core_count()) :]
+        del workers[self._get_max_worker_count() :]
         while self._queue:
             worker = min(workers, key=lambda worker: len(worker.jobs), default=None)
             if (len(worker.jobs) if worker else self._thread_job_count) >= QUEUE_DEPTH:
