@@ -530,6 +530,8 @@ class IncarnationMonitor:
             recovery_size=status.recovery_size,
             redo_rate=status.redo_rate,
             page_write_rate=status.page_write_rate,
+            cached_size=status.cached_size,
+            dirty_size=status.dirty_size,
             error=self._flusher.error or self._error or self._gate.error or status.replication_error,
             activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,
