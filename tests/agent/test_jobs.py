@@ -11,7 +11,7 @@ import pytest
 from ackctl.agent.jobs.duty_cycle import DutyCycle
 from ackctl.agent.jobs.scheduler import JobKind, JobScheduler
 from ackctl.agent.jobs.workers import WorkerPool
-from ackctl.agent.resources import meters
+from ackctl.agent.resources import cpu_quota, meters
 from ackctl.agent.resources.allocator import Demand, JobLoad, Priority
 from ackctl.engines.disk import client
 from ackctl.engines.disk.client import shorten_socket_path
@@ -25,6 +25,40 @@ def test_only_the_cores_of_the_affinity_are_measured(monkeypatch):
     monkeypatch.setattr(meters.psutil, "cpu_times", lambda percpu: times)
     monkeypatch.setattr(meters.os, "sched_getaffinity", lambda pid: {1, 2})
     assert meters.read_idle_seconds() == (2, 111.0)
+
+
+def create_unified_cgroup(quota, used_seconds):
+    return {
+        "system/cpu.max": f"{'max' if quota < 0 else quota} 100000",
+        "system/cpu.stat": f"usage_usec {used_seconds * 10**6}\nnr_periods 7\n",
+        "system/agent/cpu.max": "3200000 100000",
+        "system/agent/cpu.stat": "usage_usec 0\n",
+    }
+
+
+def create_legacy_cgroup(quota, used_seconds):
+    """A container has its own cgroup as the root."""
+    return {
+        "cpu/cpu.cfs_quota_us": quota,
+        "cpu/cpu.cfs_period_us": 100000,
+        "cpuacct/cpuacct.usage": used_seconds * 10**9,
+    }
+
+
+@pytest.mark.parametrize("create_cgroup", [create_unified_cgroup, create_legacy_cgroup])
+@pytest.mark.parametrize(("quota", "expected_counts"), [(350_000, (4, 0.5)), (-1, (16, 13))])
+def test_a_cgroup_quota_bounds_the_idle_cores(tmp_path, monkeypatch, create_cgroup, quota, expected_counts):
+    (tmp_path / "cgroup").write_text("2:cpu,cpuacct:/docker/1\n1:pids:/other\n0::/system/agent\n")
+    monkeypatch.setattr(cpu_quota, "MEMBERSHIP_PATH", tmp_path / "cgroup")
+    monkeypatch.setattr(cpu_quota, "CGROUP_ROOT", tmp_path)
+    meter = meters.HostMeter()
+    for second in (100, 101):
+        monkeypatch.setattr(meters, "read_idle_seconds", lambda second=second: (16, 13.0 * second))
+        for name, content in create_cgroup(quota, 3 * second).items():
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name).write_text(str(content))
+        load = meter.measure_load(None, second)
+    assert (load.core_count, load.idle_core_count) == expected_counts
 
 
 def test_the_load_of_a_job_follows_its_usage_and_ends_with_its_reports():

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import psutil
 
 from ackctl.agent.resources.allocator import HostLoad, JobLoad
+from ackctl.agent.resources.cpu_quota import read_cpu_quota
 from ackctl.protocol.grant import Usage
 from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR
 
@@ -96,8 +97,12 @@ class HostMeter:
             return self._load
         core_count, idle_seconds = read_idle_seconds()
         link_sizes = _read_link_sizes() if link_bandwidth else (0, 0)
-        rates = self._rates.add_totals((idle_seconds, *link_sizes), now) or (core_count / 2, 0.0, 0.0)
-        idle_core_count, send_rate, receive_rate = rates
+        quota = read_cpu_quota()
+        rates = self._rates.add_totals((idle_seconds, quota.used_seconds if quota else 0.0, *link_sizes), now)
+        core_count = min(core_count, math.ceil(quota.core_count)) if quota else core_count
+        idle_core_count, used_core_count, send_rate, receive_rate = rates or (core_count / 2, 0.0, 0.0, 0.0)
+        if quota:
+            idle_core_count = min(idle_core_count, max(0.0, quota.core_count - used_core_count))
         self._load = HostLoad(core_count, idle_core_count, send_rate, receive_rate, link_bandwidth)
         self._measured_at = now
         return self._load
