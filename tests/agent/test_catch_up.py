@@ -12,6 +12,7 @@ import pytest
 
 from ackctl.agent.provisioning import catch_up
 from ackctl.agent.resources import catch_up_window
+from ackctl.agent.resources.allocator import Demand, Direction, HostLoad, JobLoad, allocate_resources
 from ackctl.agent.resources.catch_up_window import MAX_WINDOW_SIZE, MIN_QUEUE_DURATION, CatchUpWindow
 from ackctl.agent.resources.window_proxy import MAX_BURST_DURATION, WindowProxy
 from ackctl.controller.preview.agents import ModeledAgents
@@ -197,6 +198,19 @@ def test_step_of_a_receiver_near_the_commit_rate(
     window.add_progress(receive_rate, 1000, backlog_count)
     assert window.min_rate_factor == pytest.approx(expected_rate_factor)
     assert window.queue_duration == pytest.approx(0.01 * expected_queue_factor)
+
+
+def test_catch_up_does_not_accelerate_while_the_host_stays_overloaded():
+    """The receiver has a backlog and takes every grant. A transaction has 1 kB."""
+    host, window = HostLoad(8, 0.0, receive_rate=1e9, link_bandwidth=1e9), CatchUpWindow()
+    commit_rate, rates = 10_000, [11e6]
+    for _ in range(round(1800 / catch_up.POLL_INTERVAL)):
+        window.add_progress(rates[-1] / 1000, commit_rate, 10**7)
+        load = JobLoad(core_count=rates[-1] / 10e6, rate=rates[-1])
+        demand = Demand(direction=Direction.RECEIVE, min_rate=window.min_rate_factor * load.rate, load=load)
+        rates.append(allocate_resources(host, [demand])[0].rate)
+    assert rates[1:] == pytest.approx([1.25 * commit_rate * 1000] * (len(rates) - 1))
+    assert window.queue_duration == MIN_QUEUE_DURATION
 
 
 async def test_an_unreachable_upstream_closes_the_connection():

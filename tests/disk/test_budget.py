@@ -1,10 +1,14 @@
 """A `DiskBudget` keeps commit latency flat on models of disks, and uses their spare capacity."""
 
+import statistics
+
 import pytest
 
-from ackctl.engines.disk.budget import DiskBudget, Sample
+from ackctl.engines.disk.budget import START_BANDWIDTH, DiskBudget, Sample
 from ackctl.engines.disk.messages import DiskCapacity
-from tests.disk.disk_model import MB, PAGE_SIZE, Simulation
+from ackctl.engines.disk.rate_limit import RateLimit
+from ackctl.engines.disk.stalls import MIN_STALL_DURATION
+from tests.disk.disk_model import MB, PAGE_SIZE, SLICE_DURATION, Simulation
 
 WINDOW = 5
 COMMIT_IOPS = 800
@@ -132,3 +136,50 @@ def test_wait_on_an_idle_device_below_its_limit_counts_only_if_it_recurs(stall_c
         age = max(0, milliseconds % 100 - 80) / 1000 if 100 < milliseconds < 100 + 100 * stall_count else 0.0
         budget.add_sample(Sample(milliseconds / 1000, (0, 0, rate * milliseconds // 1000, 0), 0, (0.0, age)))
     assert bool(budget.reductions) == is_reduced
+
+
+def simulate_slices(get_capacity, duration):
+    """Return the used share and the stall of each slice of a throttle that saves one slice's tokens."""
+    limit, saved_size, shares, stalls = RateLimit(START_BANDWIDTH, 0.0, 0.0), 0.0, [], []
+    rates, slices_per_second = [], round(1 / SLICE_DURATION)
+    for index in range(duration * slices_per_second):
+        now, capacity = index * SLICE_DURATION, get_capacity(index * SLICE_DURATION)
+        available_size = saved_size + capacity * SLICE_DURATION
+        rates.append(rate := min(limit.rate, available_size / SLICE_DURATION))
+        saved_size = min(capacity * SLICE_DURATION, available_size - rate * SLICE_DURATION)
+        shares.append(rate / capacity)
+        stalls.append(SLICE_DURATION * (1 - rate / limit.rate))
+        for step in (now, now + SLICE_DURATION / 2):
+            limit.record_delay(step)
+            limit.charge_usage(rate * SLICE_DURATION / 2, SLICE_DURATION / 2, step)
+        if stalls[-1] >= MIN_STALL_DURATION:
+            limit.record_stall(rate, stalls[-1], now)
+        if index % slices_per_second == 0 and not any(stalls[-slices_per_second:]):
+            limit.record_throughput(statistics.fmean(rates[-slices_per_second:]))
+    return shares, stalls
+
+
+def split_into_minutes(values, minute_count):
+    size = round(60 * minute_count / SLICE_DURATION)
+    return [values[start : start + size] for start in range(0, len(values), size)]
+
+
+@pytest.mark.parametrize("capacity", [40 * MB, 100 * MB, 1000 * MB])
+def test_rate_does_not_drift_over_thirty_minutes(capacity):
+    shares, stalls = simulate_slices(lambda now: capacity, 1800)
+    assert all(0.85 < statistics.fmean(part) < 0.97 for part in split_into_minutes(shares, 5))
+    for part in split_into_minutes(stalls, 1)[1:]:
+        assert max(part) < 0.012 and sum(part) < 0.03
+
+
+def test_rate_follows_the_capacity_down_and_up_over_three_hours():
+    shares, stalls = simulate_slices(lambda now: MB * (40 + 360 * abs(now / 5400 - 1)), 10_800)
+    assert all(statistics.fmean(part) > 0.85 for part in split_into_minutes(shares, 5))
+    assert all(sum(part) < 0.04 for part in split_into_minutes(stalls, 1)[1:])
+
+
+def test_reads_start_at_the_rate_that_writes_have_sustained():
+    simulation = Simulation(**DISKS["throttle"])
+    simulation.add_copy()
+    simulation.run_for(10)
+    assert 60 * MB < simulation.budget.limits[0].rate < 100 * MB

@@ -7,6 +7,8 @@ import os
 import subprocess
 import sys
 import time
+from signal import SIGCONT, SIGSTOP
+from unittest import mock
 
 import psutil
 import pytest
@@ -15,7 +17,7 @@ from msgspec.structs import replace
 from ackctl.agent.provisioning import disk_pacing, start_pacer
 from ackctl.agent.provisioning.process_pacer import PROGRESS_INTERVAL, CatchUpProgress
 from ackctl.agent.resources import disk_limiters
-from ackctl.engines.disk import write_behind
+from ackctl.engines.disk import server, write_behind
 from ackctl.engines.disk.capacity_file import load_capacity
 from ackctl.engines.disk.client import DiskClient, LimiterConnection
 from ackctl.engines.disk.messages import MIN_RUNNING_SHARE, Direction, DiskCapacity, DiskReport, ProcessJob
@@ -105,6 +107,23 @@ async def test_end_of_the_connection_resumes_the_process(ensure_limiter):
             await wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("share", [MIN_RUNNING_SHARE, 0.25])
+def test_process_above_the_budget_runs_for_only_its_minimum_share(monkeypatch, share):
+    """The monotonic clock of a host that booted a day ago."""
+    signals, now = [], 86_400.0
+    monkeypatch.setattr(server, "WriteBehind", mock.Mock())
+    monkeypatch.setattr(server.signal, "pidfd_send_signal", lambda _, number: signals.append(number))
+    budget = mock.Mock(should_suspend=lambda **_: True)
+    process = server.LimitedProcess(ProcessJob(os.getpid(), min_running_share=share), 0, budget, now)
+    last_signals = []
+    for step in range(60_000):
+        process.apply_budget(now + step * server.SAMPLE_INTERVAL)
+        last_signals.append(signals[-1])
+    process.close()
+    assert last_signals[:300] == [SIGSTOP] * 300
+    assert last_signals.count(SIGCONT) / len(last_signals) == pytest.approx(share, rel=0.05)
 
 
 async def test_job_progresses_on_a_saturated_device_and_without_a_limiter(ensure_limiter, counters_path):
@@ -199,6 +218,27 @@ async def test_catch_up_is_released_when_it_acks_or_is_fenced(agent, monkeypatch
         await wait_until(lambda: marker_path.exists() and process.status() == psutil.STATUS_STOPPED)
 
         await agent.confirm_role(SECOND_REPLICA, role)
+
+        await wait_until(lambda: not marker_path.exists() and process.status() != psutil.STATUS_STOPPED)
+
+
+async def test_returning_replica_is_suspended_only_while_it_has_a_backlog(agent, monkeypatch):
+    await agent.create_cluster(REPLICA, SECOND_REPLICA)
+    await agent.change_role(SECOND_REPLICA, serving=True)
+    await agent.wait_until(SECOND_REPLICA, lambda seen: seen.provisioning_phase is ProvisioningPhase.READY)
+    agent.host.jobs.declared_capacity = DeclaredCapacity(disk_bandwidth=10**6)
+    engine, source = agent.host.instances[SECOND_REPLICA].engine, agent.get_peer(PRIMARY)
+    process, marker_path = engine.find_process(), engine.context.runtime_directory / start_pacer.MARKER_FILE
+    await agent.confirm_role(SECOND_REPLICA, ReplicaRole(source))
+    monkeypatch.setattr(disk_pacing, "MIN_COMMIT_RATE", 0)
+    for role in (None, ReplicaRole(source, acking=True)):
+        monkeypatch.setattr(start_pacer, "MIN_BACKLOG_DURATION", 0.0)
+        await wait_until(lambda: marker_path.exists() and process.status() == psutil.STATUS_STOPPED)
+
+        if role:
+            await agent.confirm_role(SECOND_REPLICA, role)
+        else:
+            monkeypatch.setattr(start_pacer, "MIN_BACKLOG_DURATION", math.inf)
 
         await wait_until(lambda: not marker_path.exists() and process.status() != psutil.STATUS_STOPPED)
 

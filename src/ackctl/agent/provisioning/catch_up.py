@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.jobs.scheduler import Job, JobKind
+from ackctl.agent.provisioning.start_pacer import pace_returning_replica
 from ackctl.agent.replica.source import LocalPeer
 from ackctl.agent.resources.meters import SmoothedRates, read_cpu_seconds
 from ackctl.agent.resources.window_proxy import WindowProxy
 from ackctl.agent.timing import align_poll_interval
 from ackctl.protocol.configuration import Peer, ReplicaRole, Role
 from ackctl.protocol.grant import Usage
+from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
 POLL_INTERVAL = 0.5
 
@@ -53,6 +55,8 @@ class CatchUpPacer:
         address = await proxy.start_listening()
         self._exit_stack.callback(proxy.close)
         self._exit_stack.callback(asyncio.create_task(self._report_progress(job, proxy)).cancel)
+        if self._instance.state_file.current.provisioning.phase is ProvisioningPhase.READY:
+            self._exit_stack.callback(asyncio.create_task(pace_returning_replica(self._instance)).cancel)
         return LocalPeer(source.instance, address, source.agent_address)
 
     async def _report_progress(self, job: Job, proxy: WindowProxy) -> None:

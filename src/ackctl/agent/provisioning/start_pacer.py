@@ -12,13 +12,15 @@ import psutil
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.jobs.duty_cycle import DutyCycle
 from ackctl.agent.jobs.scheduler import JobKind
-from ackctl.agent.provisioning.process_pacer import CatchUpProgress, ProcessPacer
+from ackctl.agent.provisioning.process_pacer import MIN_BACKLOG_DURATION, CatchUpProgress, ProcessPacer
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.engines.disk.messages import ProcessJob
 from ackctl.protocol.configuration import FENCED_ROLE, CloneOrder, Lifecycle, ReplicaRole
 from ackctl.protocol.instance.provisioning import ProvisioningPhase
 
-PHASE_POLL_INTERVAL = 0.25
+PHASE_POLL_INTERVAL = 0.05
+"""MySQL writes tens of megabytes in the first 0.25 s of its initialization."""
+BACKLOG_POLL_INTERVAL = 0.5
 FIRST_FENCE_DURATION = 10.0
 """A new replica is fenced until the controller has seen it, and already loads its cache."""
 MIN_START_CPU_SHARE = 1 / 4
@@ -51,6 +53,15 @@ async def pace_first_start(instance: Instance) -> None:
                 fence_deadline = 0.0
             else:
                 await asyncio.sleep(PHASE_POLL_INTERVAL)
+
+
+async def pace_returning_replica(instance: Instance) -> None:
+    """Pace the applier of an instance that has served before, while it has a backlog. Cancel to end."""
+    marker_path = instance.engine.context.runtime_directory / MARKER_FILE
+    while True:
+        with contextlib.closing(ProcessPacer(instance, marker_path)) as pacer:
+            await _pace_catch_up(instance, pacer, CatchUpProgress(), 0.0)
+        await asyncio.sleep(BACKLOG_POLL_INTERVAL)
 
 
 async def pace_clone_check(instance: Instance, pid: int) -> None:
@@ -116,8 +127,10 @@ def _is_catching_up(instance: Instance, fence_deadline: float) -> bool:
     """A failover may wait for a replica fenced after `fence_deadline`, and a backup for a held one."""
     state = instance.state_file.current
     configuration, role = state.configuration, state.configuration.role
+    lag_seconds = (instance.observation and instance.observation.lag_seconds) or 0.0
+    is_returning = state.provisioning.phase is ProvisioningPhase.READY and lag_seconds >= MIN_BACKLOG_DURATION
     return (
-        state.provisioning.phase is ProvisioningPhase.CATCHING_UP
+        (state.provisioning.phase is ProvisioningPhase.CATCHING_UP or is_returning)
         and configuration.lifecycle is Lifecycle.RUNNING
         and isinstance(role, ReplicaRole)
         and (role.source is not None or time.monotonic() < fence_deadline)

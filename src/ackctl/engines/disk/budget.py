@@ -192,6 +192,9 @@ class DiskBudget:
         if not self._has_stall:
             for limit, throughput in zip(self.limits, throughputs, strict=True):
                 limit.record_throughput(throughput)
+            # Devices read at least as fast as they write, and a recovery follows a copy that only writes.
+            for limit, throughput in zip(self._get_limits(Direction.READ), throughputs[2:], strict=True):
+                limit.raise_start_rate(throughput)
         self.report = DiskReport(
             capacity=DiskCapacity(*(0.0 if limit.is_declared else limit.capacity for limit in self.limits)),
             is_limiting=self._delayed_duration > WINDOW_DURATION / 4,

@@ -4,8 +4,10 @@ import math
 
 MAX_GROWTH = 0.35
 """Per second. A throttle with slices of 100 ms then stalls for about 10 ms when the rate passes its limit."""
-MIN_GROWTH = 0.02
-GROWTH_DOUBLING_TIME = 1.5
+PROBE_GROWTH = 0.05
+"""Replaces `MAX_GROWTH` after a stall. A throttle's saved tokens hide an excess until it has grown."""
+MAX_EXCESS_FACTOR = 1.3
+"""Saved tokens and a low estimate explain a second's throughput up to this multiple of the stall rate."""
 CRUISE_SHARE = 0.87
 BURST_DURATION = 0.01
 MAX_DEBT_DURATION = 0.25
@@ -59,8 +61,8 @@ class RateLimit:
         self._permits.add_amount(0.0, elapsed)
         is_used = self.rate < MAX_HEADROOM * max(self._usage.rate, self._permits.rate)
         if is_used and now > self._hold_until and now - self._bound_at < BINDING_DURATION:
-            exponent = min(10.0, (now - self._hold_until) / GROWTH_DOUBLING_TIME)
-            self.rate *= math.exp(min(elapsed, BINDING_DURATION) * min(MAX_GROWTH, MIN_GROWTH * 2**exponent))
+            growth = PROBE_GROWTH if self.stall_rate else MAX_GROWTH
+            self.rate *= math.exp(min(elapsed, BINDING_DURATION) * growth)
         if self.is_declared:
             self.rate = min(self.rate, CRUISE_SHARE * self.capacity)
         balance = min(self.balance + self.rate * elapsed - amount, self.rate * BURST_DURATION)
@@ -79,8 +81,12 @@ class RateLimit:
 
     def record_throughput(self, throughput: float) -> None:
         """`throughput` was sustained for a second without a stall."""
-        if self.stall_rate and throughput > (1 + RECURRENCE_TOLERANCE) * self.stall_rate:
+        if self.stall_rate and throughput > MAX_EXCESS_FACTOR * self.stall_rate:
             self.forget_limit()
+        self.raise_start_rate(throughput)
+
+    def raise_start_rate(self, throughput: float) -> None:
+        """Without a known limit, assume that the device sustains `throughput`."""
         if not self.stall_rate and not self.is_declared:
             self.rate = max(self.rate, CRUISE_SHARE * throughput)
 

@@ -35,14 +35,15 @@ _DECODER = msgspec.msgpack.Decoder(PermitRequest | ProcessJob | CapacityDeclarat
 
 
 class LimitedProcess:
-    def __init__(self, job: ProcessJob, device_number: int, budget: DiskBudget) -> None:
+    def __init__(self, job: ProcessJob, device_number: int, budget: DiskBudget, now: float) -> None:
         self.job = job
         self._pidfd = os.pidfd_open(job.pid)
         self._budget = budget
         self._write_behind = WriteBehind(job.pid, device_number, lambda: budget.service_time.chunk_size)
         self._is_suspended = False
         self._set_suspended(True)  # The agent has done so too, and expects the limiter to resume it.
-        self._suspended_duration = self._checked_at = self._runs_until = 0.0
+        self._suspended_duration = self._runs_until = 0.0
+        self._checked_at = now
 
     def apply_budget(self, now: float) -> None:
         """The suspended time is a bucket, which running drains in the ratio of `min_running_share`."""
@@ -158,7 +159,8 @@ class LimiterServer:
             self._processes.pop(connection).close()
         if job:
             with contextlib.suppress(ProcessLookupError):
-                self._processes[connection] = LimitedProcess(job, self._device.number, self._budget)
+                process = LimitedProcess(job, self._device.number, self._budget, time.monotonic())
+                self._processes[connection] = process
 
 
 def _format_reduction(reduction: Reduction) -> str:
