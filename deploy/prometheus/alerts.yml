@@ -116,6 +116,17 @@ groups:
         annotations:
           summary: "a failover of {{ $labels.cluster }} would stop writes for {{ $value }}s; lower the load or max_failover_lag"
 
+      # No cluster of a fleet with one zone can survive its loss.
+      - alert: AckctlZoneLossStopsWrites
+        expr: >-
+          max by (cluster) (ackctl_cluster_survives_zone_loss) == 0
+          and on () count(count by (zone) (ackctl_host_slots)) > 1
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "the loss of a zone would stop the writes of {{ $labels.cluster }}; run: ackctl rebalance {{ $labels.cluster }}"
+
       - alert: AckctlNoController
         expr: absent(max(ackctl_fleet_controllers) > 0)
         for: 1m

@@ -66,6 +66,22 @@ tests:
           - exp_labels: { severity: warning, cluster: c }
             exp_annotations: { summary: "a failover of c would stop writes for 40s; lower the load or max_failover_lag" }
 
+  - name: a cluster that would not survive a zone loss alerts once the fleet has two zones
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_survives_zone_loss{cluster="a"}', values: "0x40" }
+      - { series: 'ackctl_cluster_survives_zone_loss{cluster="b"}', values: "1x40" }
+      - { series: 'ackctl_host_slots{host="h1",zone="x"}', values: "4x40" }
+      - { series: 'ackctl_host_slots{host="h2",zone="y"}', values: "_x20 4x20" }
+    alert_rule_test:
+      - eval_time: 19m
+        alertname: AckctlZoneLossStopsWrites
+      - eval_time: 36m
+        alertname: AckctlZoneLossStopsWrites
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: a }
+            exp_annotations: { summary: "the loss of a zone would stop the writes of a; run: ackctl rebalance a" }
+
   - name: states alert across a change of controller
     interval: 1m
     input_series:

@@ -20,6 +20,7 @@ def create_registry(fleet=FLEET):
             state="resizing",
             throttle=ThrottleStatus(mode="suspended", expires_at=2e9),
             estimated_failover_seconds=12.5,
+            survives_zone_loss=True,
             spec=replace(create_status().spec, max_failover_lag=30.0),
         ),
         create_status("closed", "degraded", is_gate_open=False, writes="refused"),

@@ -10,7 +10,6 @@ from ackctl.config.spec import MysqlSettings
 from ackctl.config.validation import ValidationError
 from ackctl.controller.capacity.claims import HOST_CLONE_POOL
 from ackctl.controller.capacity.donors import omit_backlogged_hosts
-from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.preview import preview_changes
 from ackctl.controller.state.schema import CLAIM_PREFIX
 from ackctl.protocol.disk import FileSystem, HostDisk, InstanceDisk
@@ -246,7 +245,8 @@ def test_plan_warns_if_the_only_spare_acker_is_in_the_primary_zone():
     cluster = PlannedCluster(replicas=1)
     cluster.declare(replicas=2, zones=(list_zones(cluster)[0],))
     (plan,) = preview_clusters(cluster).clusters
-    assert any("loss of the primary's zone" in warning for warning in plan.warnings)
+    assert any("loss of a zone would stop writes" in warning for warning in plan.warnings)
+    assert plan.survives_zone_loss is False
 
 
 def test_instances_are_placed_only_in_the_named_zones():
@@ -286,7 +286,7 @@ def test_growth_with_a_higher_ack_count_uses_the_primary_zone_and_always_survive
     cluster.declare(replicas=6, ack_count=2)
     for _ in range(300):
         cluster.run_for(0.02)
-        assert survives_primary_zone_loss(cluster.record)
+        assert cluster.list_critical_zones() == []
     assert sorted(Counter(list_zones(cluster)).values()) == [2, 2, 3]
     assert (cluster.record.ack_count, len(cluster.record.durability.active_members)) == (2, 6)
 

@@ -15,9 +15,7 @@ from tests.support.planned_cluster import ROUND_TRIP_SECONDS, PlannedCluster, ge
 
 GROW = "add_instance start_clone finish_provisioning mark_caught_up start_acking"
 VERIFY = "compare_rows rows_verified"
-VERIFIED_GROW = (
-    f"add_instance start_clone {VERIFY} {VERIFY} finish_provisioning mark_caught_up start_acking {VERIFY}"
-)
+VERIFIED_GROW = f"add_instance start_clone {VERIFY} {VERIFY} finish_provisioning mark_caught_up {VERIFY}"
 SHRINK = "begin_removal stop_instance delete_instance"
 
 

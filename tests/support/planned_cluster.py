@@ -8,6 +8,8 @@ from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.protocol import commands
 from ackctl.protocol.planner import advance_record
 from ackctl.protocol.reasons import Converged
+from ackctl.protocol.view import ClusterView
+from ackctl.protocol.zone_loss import list_critical_zones
 from tests.support.controller_records import create_resources
 
 ROUND_TRIP_SECONDS = 0.02
@@ -51,6 +53,17 @@ class PlannedCluster:
             taken += [step for step in progress.steps if step.is_reported]
             self.now += interval
         return taken
+
+    def set_lost_zones(self, zones):
+        """Unlike `unreachable` alone, this also ends the replication of the members in `zones`."""
+        instances = self.record.instances.items()
+        self.unreachable = {name for name, item in instances if item.placement.zone in zones}
+        self.agents._unreachable_names = self.unreachable
+        hosts = (name for name, host in self.resources.hosts.items() if host.spec.zone in zones)
+        self.resources.unreachable_since = dict.fromkeys(hosts, self.now)
+
+    def list_critical_zones(self):
+        return list_critical_zones(ClusterView(self.record, self.get_observations(), self.now))
 
     def declare(self, **settings):
         self.record = commands.declare_spec(self.record, replace(self.record.spec, **settings))

@@ -187,6 +187,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         f"(generation {cluster.generation})",
         f"  writes:   {_format_writes(cluster)}",
         *([f"  failover: about {format_duration(math.ceil(failover))}"] if failover else []),
+        *([f"  zones:    {_format_zone_loss(cluster)}"] if cluster.survives_zone_loss is not None else []),
         *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
         *([f"  throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []),
         *([f"  verified: {format_time(cluster.verified_at)}"] if cluster.verified_at else []),
@@ -265,8 +266,15 @@ def _list_notes(instance: InstanceStatus) -> list[str]:
     return [*(f"{label}: {', '.join(names)}" for label, names in terms.items() if names), *instance.warnings]
 
 
+def _format_zone_loss(cluster: ClusterStatus) -> str:
+    if cluster.survives_zone_loss:
+        return "survives the loss of any zone"
+    return f"the loss of zone {' or '.join(cluster.critical_zones)} would stop writes"
+
+
 def _format_notes(cluster: ClusterStatus) -> str:
     notes = [note for instance in cluster.instances for note in _list_notes(instance)]
+    notes += [_format_zone_loss(cluster)] if cluster.survives_zone_loss is False else []
     notes += [f"throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []
     return "; ".join(dict.fromkeys(notes))
 

@@ -147,4 +147,6 @@ def _format_cluster_plan(plan: ClusterPlan) -> str:
         f"  at the weakest step, acknowledged writes survive the failure of any "
         f"{format_count(plan.tolerated_failures, 'instance')}"
     )
+    if plan.survives_zone_loss is not None:
+        lines.append(f"  survives the loss of a zone afterward: {'yes' if plan.survives_zone_loss else 'no'}")
     return "\n".join(lines)

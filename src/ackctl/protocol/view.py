@@ -18,6 +18,7 @@ from ackctl.protocol.record import (
     InstanceRecord,
 )
 from ackctl.protocol.safety.evidence import ClusterEvidence
+from ackctl.protocol.timeouts import TIMEOUTS
 
 
 def get_peer(instance: InstanceRecord) -> Peer:
@@ -102,9 +103,7 @@ class ClusterView(ClusterEvidence):
         return sum(self.is_acker(replica) and not self.has_acker_failed(replica) for replica in self.replicas)
 
     def is_ack_eligible(self, instance: InstanceRecord) -> bool:
-        """A replica that a resize has added does not start to ack in the zone `_saturated_zone`."""
-        is_candidate = instance.added_generation > 1 and not self.is_acker(instance)
-        if is_candidate and instance.placement.zone == self._saturated_zone:
+        if instance.name in self.standby_names:
             return False
         return eligibility.may_ack(self.record, instance, self.sound_acker_count if instance.defect else 0)
 
@@ -117,19 +116,59 @@ class ClusterView(ClusterEvidence):
         )
 
     @functools.cached_property
-    def _saturated_zone(self) -> str | None:
-        """The primary's zone if it has K - 1 ackers, and the cluster has a spare acker.
+    def standby_names(self) -> frozenset[str]:
+        """The replicas in the primary's zone that do not ack, because rule 9 tolerates K - 1 lost ackers."""
+        local_replicas = self._list_local_replicas()
+        if len(local_replicas) <= self._max_local_acker_count or not self.has_remote_spare_acker:
+            return frozenset()
+        local_replicas.sort(
+            key=lambda item: (not self._is_expected_to_ack(item), not self.is_acker(item), item.name)
+        )
+        acker_count = max(self._max_local_acker_count, self.record.ack_count - self._remote_acker_count)
+        standbys, listed_names = local_replicas[acker_count:], self.record.durability.instance_names
+        # A member that has stopped acking stays in `ack_set` until a barrier passes.
+        if self.has_ack_quorum() and sum(item.name in listed_names for item in local_replicas) >= acker_count:
+            standbys += (replica for replica in local_replicas if not self.is_acker(replica))
+        return frozenset(replica.name for replica in standbys)
 
-        With K ackers in that zone, rule 9 would block the failover after its loss.
-        """
-        if self.primary is None or self.primary.replacement_cause:
-            return None
-        record, zone = self.record, self.primary.placement.zone
-        ackers = list(filter(self.is_acker, self.replicas))
-        local_count = sum(acker.placement.zone == zone for acker in ackers)
-        staying_count = sum(not (acker.replacement_cause or self.has_acker_failed(acker)) for acker in ackers)
-        has_spare = staying_count > record.ack_count and staying_count >= record.spec.ack_count
-        return zone if has_spare and local_count == record.ack_count - 1 else None
+    @property
+    def has_remote_spare_acker(self) -> bool:
+        """Whether there is a spare acker with only K - 1 ackers in the primary's zone."""
+        max_count = self._max_local_acker_count
+        local_count = min(max_count, sum(map(self._is_expected_to_ack, self._list_local_replicas())))
+        return self._remote_acker_count + local_count > max_count + 1
+
+    @property
+    def _max_local_acker_count(self) -> int:
+        return min(self.record.durability.min_ack_count, self.record.spec.ack_count) - 1
+
+    def _list_local_replicas(self) -> list[InstanceRecord]:
+        """With `cross_zone_acks`, `may_ack` excludes them all."""
+        if self.primary is None or self.record.spec.cross_zone_acks:
+            return []
+        zone = self.primary.placement.zone
+        return [replica for replica in self.replicas if replica.placement.zone == zone]
+
+    @functools.cached_property
+    def _remote_acker_count(self) -> int:
+        zone = self.primary.placement.zone if self.primary else None
+        return sum(item.placement.zone != zone and self._is_expected_to_ack(item) for item in self.replicas)
+
+    def _is_expected_to_ack(self, replica: InstanceRecord) -> bool:
+        """Return whether `replica` is a healthy acker, or becomes one without a catch-up."""
+        is_late = self.primary_observation and replica.name in self.primary_observation.late_replicas
+        if replica.defect or is_late or self.is_past_grace_period(replica):
+            return False
+        if self.is_acker(replica):
+            return not self.has_acker_failed(replica)
+        is_rejoining = 0 <= self.now - self.record.promoted_at < TIMEOUTS.failure_grace_period
+        return (
+            (replica.is_caught_up or is_rejoining)
+            and replica.is_durable
+            and not replica.ack_failure_count
+            and self.get_live_observation(replica) is not None
+            and replica in self.get_attachable_replicas()
+        )
 
     def has_ack_quorum(self) -> bool:
         return self.working_acker_count >= self.record.ack_count

@@ -236,6 +236,14 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
             "replica is known to be promotable."
         ),
     ] = None
+    survives_zone_loss: Annotated[
+        bool | None,
+        Meta(
+            description="Whether writes would resume after the loss of any one zone, without an operator "
+            "or a clone. None while the primary is unobserved, and outside the cluster's service."
+        ),
+    ] = None
+    critical_zones: Annotated[tuple[str, ...], Meta(description="Those whose loss would stop writes.")] = ()
     commit_delay: Annotated[
         float, Meta(description="The seconds by which `max_failover_lag` delays each commit.")
     ] = 0.0
@@ -405,6 +413,9 @@ class ClusterPlan(Struct, frozen=True, kw_only=True):
     disk_size: Annotated[int, Meta(description="The space that each new instance reserves.")] = 0
     estimated_seconds: float = 0.0
     tolerated_failures: Annotated[int, Meta(description="At the weakest step.")] = 0
+    survives_zone_loss: Annotated[
+        bool | None, Meta(description="After the last step. `warnings` reports a temporary loss of it.")
+    ] = None
     warnings: tuple[str, ...] = ()
     blocked_reason: str | None = None
 

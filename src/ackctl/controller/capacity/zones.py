@@ -5,12 +5,15 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.zone_loss import get_max_zone_size
 
 
 class ZoneRank(NamedTuple):
     """The lowest rank is the best. Clone queues decide only between zones that tolerate the same failures."""
 
     breaks_failover_quorum: bool
+    is_overfull: bool
+    """The loss of the zone would leave fewer than `ack_floor` replicas."""
     is_single_point_of_failure: bool
     """Fewer than `ack_count` replicas are outside the zone."""
     is_unbalanced: bool
@@ -18,8 +21,8 @@ class ZoneRank(NamedTuple):
     member_count: int
 
     @property
-    def risks(self) -> tuple[bool, bool, bool]:
-        return self.breaks_failover_quorum, self.is_single_point_of_failure, self.is_unbalanced
+    def risks(self) -> tuple[bool, bool, bool, bool]:
+        return self[:4]
 
 
 def count_members(record: ClusterRecord) -> Counter[str]:
@@ -39,11 +42,16 @@ def rank_zones(record: ClusterRecord, wave_counts: Mapping[str, int]) -> dict[st
     )
     min_count = min((counts[zone] for zone in wave_counts), default=0)
     avoided_zone = _find_avoided_zone(record, replica_counts)
+    full_zones = {zone for zone in wave_counts if counts[zone] >= get_max_zone_size(record.spec)}
+    # A replica in the primary's zone can stand by, but nothing compensates for an overfull zone.
+    if wave_counts.keys() - full_zones == {avoided_zone} and not record.spec.cross_zone_acks:
+        avoided_zone = None
     # A replacement keeps the spread that the cluster had.
     is_growth = not any(item.replacement_cause and not item.is_removed for item in record.instances.values())
     return {
         zone: ZoneRank(
             zone == avoided_zone,
+            zone in full_zones,
             counts[zone] > 0 and replica_counts.total() - replica_counts[zone] < record.spec.ack_count,
             counts[zone] > min_count + bool(min_count),
             wave_count if is_growth and record.completed_generation else 0,
@@ -51,18 +59,6 @@ def rank_zones(record: ClusterRecord, wave_counts: Mapping[str, int]) -> dict[st
         )
         for zone, wave_count in wave_counts.items()
     }
-
-
-def survives_primary_zone_loss(record: ClusterRecord) -> bool:
-    """Rule 9 permits a failover only if fewer than K ackers are lost with the primary."""
-    if (primary := record.primary_instance) is None:
-        return False
-    local_acker_count = sum(
-        instance.member in record.durability.active_members
-        and instance.placement.zone == primary.placement.zone
-        for instance in record.instances.values()
-    )
-    return record.spec.cross_zone_acks or local_acker_count < record.ack_count
 
 
 def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> str | None:
@@ -73,7 +69,7 @@ def _find_avoided_zone(record: ClusterRecord, replica_counts: Counter[str]) -> s
     if spec.cross_zone_acks:
         required_count = spec.ack_count + bool(record.restart and record.restart.has_spare)
         return zone if replica_counts.total() - replica_counts[zone] < required_count else None
-    # A new replica acks before K rises, unless there is a spare acker (`ClusterView.is_ack_eligible`).
+    # A new replica acks before K rises, unless there is a spare acker (`ClusterView.standby_names`).
     can_stand_by = record.ack_count < spec.ack_count < len(record.durability.active_members)
     ack_counts = (spec.ack_count,) if can_stand_by else (record.ack_count, spec.ack_count)
     reaches_ack_count = replica_counts[zone] + 1 in ack_counts

@@ -62,6 +62,10 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         "How long writes would stop after the loss of the primary's host",
         lambda cluster: cluster.estimated_failover_seconds,
     ),
+    "survives_zone_loss": (
+        "1 if writes would resume after the loss of any one zone",
+        lambda cluster: cluster.survives_zone_loss,
+    ),
     "max_failover_lag_seconds": ("The declared limit", lambda cluster: cluster.spec.max_failover_lag or None),
     "commit_delay_seconds": ("What flow control adds to each commit", lambda cluster: cluster.commit_delay),
     "generation": ("The generation of the spec", lambda cluster: cluster.generation),

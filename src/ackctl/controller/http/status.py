@@ -42,6 +42,7 @@ from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.settings import describe_differences
 from ackctl.protocol.status import get_cluster_state, get_instance_state
 from ackctl.protocol.view import ClusterView
+from ackctl.protocol.zone_loss import list_critical_zones
 
 UNOBSERVED_CODE = "unobserved"
 STEP_CODE = "storing_step"
@@ -120,6 +121,7 @@ def create_cluster_status(
     is_rate_known = writes != "unknown" and not (
         view.primary and view.primary.configuration.lifecycle is Lifecycle.RELEASED
     )
+    critical_zones = list_critical_zones(view)
     return ClusterStatus(
         name=record.name,
         state=assessment.state,
@@ -143,6 +145,8 @@ def create_cluster_status(
         if is_progressing
         else None,
         estimated_failover_seconds=estimate_failover_seconds(view) if writes == "accepted" else None,
+        survives_zone_loss=None if critical_zones is None else not critical_zones,
+        critical_zones=tuple(critical_zones or ()),
         commit_delay=primary.commit_delay if primary and writes == "accepted" else 0.0,
         discard_count=cluster.discard_count,
         failed_over_at=cluster.failed_over_at,

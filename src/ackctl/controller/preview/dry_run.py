@@ -9,7 +9,6 @@ from ackctl.api.types import ClusterPlan, PlannedStep
 from ackctl.config.units import format_duration, format_rate
 from ackctl.controller.capacity.resources import FleetResources, RecordingResources
 from ackctl.controller.capacity.retained import create_retained_statuses
-from ackctl.controller.capacity.zones import survives_primary_zone_loss
 from ackctl.controller.monitoring.comparisons import estimate_comparison
 from ackctl.controller.preview.agents import ModeledAgents
 from ackctl.controller.preview.convergence import find_divergence
@@ -24,6 +23,7 @@ from ackctl.protocol.reuse import assess_data
 from ackctl.protocol.safety.guard import UnsafeTransitionError
 from ackctl.protocol.steps.verification import CompareRows, ConfirmRows, FinishVerification
 from ackctl.protocol.view import ClusterView
+from ackctl.protocol.zone_loss import list_critical_zones
 
 ROUND_TRIP_SECONDS = 0.03
 """From one store transaction to the reports that confirm its configurations."""
@@ -64,6 +64,9 @@ class ClusterRun:
         self._reason: Reason | None = None
         self._error: str | None = None
         self._warnings: dict[str, None] = {}
+        self._critical_zones = list_critical_zones(self._view)
+        self._survives_initially = self._critical_zones == []
+        self._has_critical_step = False
 
     @property
     def is_complete(self) -> bool:
@@ -78,6 +81,8 @@ class ClusterRun:
         """Take the steps that are possible at `now`. Return the time at which more may be possible."""
         recording = RecordingResources(resources, now)
         observations = self._agents.create_observations(self._record, now)
+        self._critical_zones = list_critical_zones(ClusterView(self._record, observations, now))
+        self._has_critical_step |= bool(self._critical_zones)
         try:
             progress = advance_record(self._record, observations, now, recording)
         except UnsafeTransitionError as error:
@@ -128,6 +133,7 @@ class ClusterRun:
             estimated_seconds=self._last_step_at - self._started_at,
             # A write is on the primary and on K replicas, so it survives the loss of any K copies.
             tolerated_failures=self._min_ack_count,
+            survives_zone_loss=None if self._critical_zones is None else not self._critical_zones,
             warnings=(*self._warnings, *self._find_warnings(resources)),
             blocked_reason=self._error or self._describe_block(resources),
         )
@@ -194,12 +200,19 @@ class ClusterRun:
                 "stops writes" if spec.ack_floor == spec.ack_count else "stalls writes until K is lowered"
             )
             yield f"ack_count={spec.ack_count} leaves no spare acker; one failed replica {effect}"
-        if survives_primary_zone_loss(self._initial_record) and not survives_primary_zone_loss(record):
-            yield (
-                "a loss of the primary's zone would block the failover after this change; "
-                "add hosts in other zones or set cross_zone_acks"
-            )
         if resources.find_disk_shortage(record, None):
             yield "no spare host has enough disk space; a lost member cannot be replaced"
         elif resources.choose_host(record, None) is None:
             yield "no spare host has a free slot; a lost member cannot be replaced"
+        yield from self._warn_of_zone_loss(resources)
+
+    def _warn_of_zone_loss(self, resources: FleetResources) -> Iterator[str]:
+        if len({host.spec.zone for host in resources.hosts.values()}) < 2:
+            return
+        if self._critical_zones:
+            yield (
+                "the loss of a zone would stop writes; "
+                "add hosts in other zones and run `ackctl rebalance`, add replicas, or lower ack_floor"
+            )
+        elif self._survives_initially and self._has_critical_step:
+            yield "the loss of a zone during this change would stop writes"

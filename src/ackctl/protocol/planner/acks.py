@@ -5,9 +5,11 @@ from ackctl.protocol.instance.health import ACK_RETRY_DELAYS
 from ackctl.protocol.planner.completion import awaits_repair
 from ackctl.protocol.planner.decisions import Decisions, Timer, check_lag
 from ackctl.protocol.planner.lag import check_raise_lag
+from ackctl.protocol.planner.standby import choose_lowered_ack_count
 from ackctl.protocol.reasons import (
     AckerTooSlow,
     AckRetryDelayed,
+    AwaitingBarrier,
     AwaitingConfirmation,
     AwaitingFloor,
     Blocked,
@@ -29,6 +31,7 @@ from ackctl.protocol.steps import (
     StopAcking,
     WithdrawRaise,
 )
+from ackctl.protocol.steps.zones import StandBy
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.verification_reasons import PrimaryUnproved
 from ackctl.protocol.view import ClusterView
@@ -120,13 +123,20 @@ def plan_ackers(view: ClusterView) -> Decisions:
             # A diverged replica becomes a spare by a lower `ack_count`, which the primary must have first.
             is_confirmed = replica.rows.difference is None or view.get_evidence(view.primary) is not None
             if is_confirmed and _has_quorum_without(view, replica):
-                cause = f"it is {replica.defect_kind}" if replica.defect else "it is in the primary's zone"
-                yield StopAcking(replica.name, cause)
+                yield from _stop_ineligible_acker(view, replica)
             elif view.primary:
                 yield Wait(AwaitingConfirmation((view.primary.name,)))
         elif not is_urgent and view.has_lost_applier(replica) and _has_quorum_without(view, replica):
             # A removal can wait for this acker to apply a barrier, also the one that frees a host for it.
             yield StopAcking(replica.name, "its applier makes no progress")
+
+
+def _stop_ineligible_acker(view: ClusterView, replica: InstanceRecord) -> Decisions:
+    cause = f"it is {replica.defect_kind}" if replica.defect else "it is in the primary's zone"
+    if replica.defect or replica.name not in view.standby_names:
+        yield StopAcking(replica.name, cause)
+    elif not replica.configuration.is_held:  # A change of source would start its applier.
+        yield StandBy(replica.name, cause)
 
 
 def _has_quorum_without(view: ClusterView, replica: InstanceRecord) -> bool:
@@ -206,7 +216,9 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     record, spec = view.record, view.record.spec
     is_degrading = record.durability.retiring and _needs_degradation(view, view.working_acker_count)
     if spec.ack_count < record.ack_count and not (record.is_paused or is_degrading):
-        yield LowerAckCount(spec.ack_count)
+        lowered_count = choose_lowered_ack_count(view)
+        is_lower = lowered_count < record.ack_count
+        yield LowerAckCount(lowered_count) if is_lower else Wait(AwaitingBarrier(record.ack_count))
     ready_ackers = view.get_ready_ackers()
     late_ackers = [replica for replica in ready_ackers if _is_late(view, replica)]
     if late_ackers and max(record.ack_count, len(ready_ackers) - len(late_ackers)) < spec.ack_count:
@@ -230,7 +242,9 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     replicas = [instance for instance in retained if instance is not primary]
     if len(retained) <= spec.replicas or record.is_paused:
         return
-    eligible_count = sum(view.is_ack_eligible(replica) for replica in replicas)
+    eligible_count = sum(view.is_ack_eligible(item) or item.name in view.standby_names for item in replicas)
+    # Each rise of K lets another standby ack.
+    raised_count = min(spec.ack_count, len(ready_ackers)) if view.standby_names else spec.ack_count
     # A switchover changes which zones may ack, but it needs a quorum under the current primary.
     has_eligible_replica = any(
         view.is_ack_eligible(replica) and not replica.needs_repair for replica in view.replicas
@@ -238,13 +252,13 @@ def plan_ack_count(view: ClusterView, primary: InstanceRecord) -> Decisions:
     is_switchover_pending = primary.replacement_cause and view.has_ack_quorum() and has_eligible_replica
     if eligible_count < spec.ack_count and not is_switchover_pending:
         yield Blocked(TooFewCrossZoneReplicas(spec.ack_count, eligible_count, primary.placement.zone))
-    elif record.ack_count < spec.ack_count <= usable_count and all(
+    elif record.ack_count < raised_count <= usable_count and all(
         view.is_ready(replica) or awaits_repair(view, replica) for replica in replicas
     ):
         # A barrier from before the declaration says nothing about a replica that was cut off in between.
         is_barrier_current = record.barrier_generation == record.generation
-        step = RaiseAckCount(spec.ack_count) if is_barrier_current else RequestBarrier()
-        yield check_raise_lag(view, replicas) or step
+        step = RaiseAckCount(raised_count) if is_barrier_current else RequestBarrier()
+        yield check_raise_lag(view, replicas, raised_count) or step
 
 
 def _plan_hold_preemption(view: ClusterView, primary: InstanceRecord) -> Decisions:

@@ -86,7 +86,7 @@ def check_catch_up_lag(view: ClusterView, replica: InstanceRecord) -> Decision |
     return check_lag(view, [replica], 1, math.inf if is_excused else view.record.spec.max_replica_lag)
 
 
-def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> Decision | None:
+def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord], ack_count: int) -> Decision | None:
     """Rule 6: each replica that the resize adds, and K ackers, have applied a recent barrier.
 
     Each of them has caught up before. An ack needs only the receiver, so that suffices for an outpaced one.
@@ -103,4 +103,4 @@ def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord]) -> De
 
     added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
     ackers = list(filter(view.is_ack_eligible, replicas))
-    return check_replicas(added, len(added)) or check_replicas(ackers, record.spec.ack_count)
+    return check_replicas(added, len(added)) or check_replicas(ackers, ack_count)

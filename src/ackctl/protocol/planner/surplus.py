@@ -46,6 +46,8 @@ class RetentionRank(NamedTuple):
     """It is a spare acker."""
     negated_zone_size: int
     """The fullest zone gives up a replica, so that the loss of a zone costs least."""
+    is_outside_standby: bool
+    """A standby leaves without a change of the ackers."""
 
 
 def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
@@ -66,6 +68,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
         observation = view.observations.get(replica.name)
         clone = observation.clone if observation and not replica.has_data else None
         has_own_branches = bool(observation and observation.own_branch_count)
+        is_standby = replica.name in view.standby_names
         is_ack_eligible = view.is_ack_eligible(replica)
         is_only_member = zone_sizes[replica.placement.zone] == 1
         is_far_behind = view.get_lag(replica) > view.record.spec.replace_after
@@ -87,8 +90,9 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             is_held=replica.configuration.is_held,
             has_readers=not replica.get_preparation(PreparationKind.STOP),
             is_within_lag_limit=not view.is_lagging(replica),
-            is_ack_eligible=is_ack_eligible,
+            is_ack_eligible=is_ack_eligible or is_standby,
             negated_zone_size=-zone_sizes[replica.placement.zone],
+            is_outside_standby=not is_standby,
         )
 
     return min(candidates, key=get_rank, default=None)

@@ -110,6 +110,12 @@ function createFigures(cluster) {
       cluster.commit_delay ? `commits delayed by ${formatDuration(cluster.commit_delay)}` : flowControl,
       !failoverSeconds ? "unknown" : failoverSeconds > failoverLimit ? "degraded" : "ready",
     ),
+    createFigure(
+      "Zone loss",
+      { true: "survives", false: "at risk" }[cluster.survives_zone_loss] ?? "unknown",
+      cluster.critical_zones.length ? `writes need zone ${cluster.critical_zones.join(", ")}` : "of any one zone",
+      { true: "ready", false: "degraded" }[cluster.survives_zone_loss] ?? "unknown",
+    ),
   );
 }
 

@@ -28,9 +28,12 @@ export function renderSummary(clusters, fleet) {
 
   const reachableCount = fleet.hosts.filter((host) => host.is_reachable).length;
   const lowCount = fleet.hosts.filter((host) => host.disk?.is_low).length;
+  const atRiskCount = clusters.filter((cluster) => cluster.survives_zone_loss === false).length;
+  const hasZones = new Set(fleet.hosts.map((host) => host.zone)).size > 1;
   document.getElementById("resources").textContent = [
     `${reachableCount} of ${formatCount(fleet.hosts.length, "host")} reachable`,
     ...(lowCount ? [`${lowCount} low on disk space`] : []),
+    ...(atRiskCount && hasZones ? [`${formatCount(atRiskCount, "cluster")} at risk from a zone loss`] : []),
     `${formatCount(fleet.clone_count, "clone")} running, ${fleet.queued_clone_count} queued`,
     formatCount(fleet.controllers.length, "controller"),
   ].join(" · ");

@@ -1,0 +1,22 @@
+"""Steps that prepare a cluster for the loss of a zone."""
+
+from ackctl.protocol import record_updates
+from ackctl.protocol.configuration import ReplicaRole
+from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.steps.durability import StopAcking
+
+
+class StandBy(StopAcking, frozen=True):
+    """The replica is healthy, so it keeps its readers while it attaches again, as after a switchover."""
+
+    @property
+    def kind(self) -> str:
+        return "stop_acking"
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        replica, record = record.instances[self.instance], super().apply(record, now)
+        if not (replica.is_caught_up and isinstance(role := replica.configuration.role, ReplicaRole)):
+            return record
+        role = ReplicaRole(serving=role.serving, draining=role.draining)
+        record = record_updates.configure_instance(record, self.instance, role=role)
+        return record_updates.update_instance(record, self.instance, is_caught_up=True)
