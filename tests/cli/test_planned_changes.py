@@ -10,11 +10,14 @@ from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client, read_client_settings
 from ackctl.cli.render_changes import format_change
 from ackctl.config.changes import HIDDEN_VALUE, KeyChange, list_changes
-from ackctl.config.spec import HostSpec, MysqlSettings
+from ackctl.config.spec import BackupSpec, HostSpec, MysqlSettings
 from ackctl.controller.preview import preview_changes
+from ackctl.controller.preview.log_history import describe_lost_history
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol import commands
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.view import ClusterView
 from tests.cli.test_preview import NOW, SPEC, ModeledFleet
 
 FLEET_FILE = '[clusters.pay]\nengine = "sim"\nreplicas = 1\nack_floor = 1\n'
@@ -89,6 +92,29 @@ def test_plan_names_the_log_history_that_no_member_keeps(replaced_names, expecte
     warnings = [warning for warning in plan.warnings if warning.startswith("log history is lost")]
     assert plan.blocked_reason is None
     assert [expected_text in warning for warning in warnings] == ([True] if expected_text else [])
+
+
+@pytest.mark.parametrize(
+    ("archive", "expected_text"),
+    [
+        (ArchiveStatus(restorable_since=1, archived_until=NOW), "log history leaves the cluster"),
+        (ArchiveStatus(restorable_since=1, archived_until=NOW - 61), "first wait for the log archive"),
+        (ArchiveStatus(restorable_since=1, archived_until=NOW, error="full"), "can restore the present"),
+        (ArchiveStatus(archived_until=NOW, needs_backup=True), "can restore the present"),
+    ],
+)
+def test_plan_says_whether_the_archive_keeps_the_log_history(archive, expected_text):
+    fleet = ModeledFleet("pay")
+    record, history = fleet.records["pay"], GtidSet.parse("old:1-100")
+    observations = {
+        name: replace(
+            item, held_set=item.held_set | history, applied_set=item.applied_set | history, archive=archive
+        )
+        for name, item in fleet.observations["pay"].items()
+    }
+    record = replace(record, spec=replace(record.spec, backup=BackupSpec(url="file:///backups")))
+    view, final = ClusterView(record, observations, NOW), replace(record, instances={})
+    assert expected_text in describe_lost_history(view, final, fleet.resources)
 
 
 def test_read_only_token_plans_and_the_events_have_the_same_changes(start_fleet, tmp_path):

@@ -1,5 +1,7 @@
 from msgspec.structs import replace
 
+from ackctl.config.spec import BackupSpec
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.retention import get_purgeable_set
 from ackctl.protocol.record import ReplacementCause
@@ -9,19 +11,31 @@ from tests.support.controller_records import create_placed_record, create_resour
 from tests.support.planned_cluster import PlannedCluster
 
 
-def describe_purgeable_set(cluster):
+def describe_purgeable_set(cluster, archive=None):
     """Instance N has applied 10 N transactions, and has received all 100."""
     observations = {
         name: replace(item, held_set=GtidSet.parse("a:1-100"), applied_set=GtidSet.parse(f"a:1-{name[-1]}0"))
         for name, item in cluster.get_observations().items()
     }
-    observations["db-1"] = replace(observations["db-1"], applied_set=GtidSet.parse("a:1-100"))
+    observations["db-1"] = replace(
+        observations["db-1"], applied_set=GtidSet.parse("a:1-100"), archive=archive
+    )
     purgeable_set = get_purgeable_set(ClusterView(cluster.record, observations, cluster.now))
     return purgeable_set and str(purgeable_set)
 
 
 def test_purgeable_set_ends_at_what_the_slowest_member_has_applied():
     assert describe_purgeable_set(PlannedCluster()) == "a:1-20"
+
+
+def test_every_member_holds_the_log_that_is_not_archived():
+    cluster = PlannedCluster()
+    spec = replace(cluster.record.spec, backup=BackupSpec(url="file:///backups"))
+    cluster.record = replace(cluster.record, spec=spec)
+    assert describe_purgeable_set(cluster) is None
+    assert describe_purgeable_set(cluster, ArchiveStatus(error="unreachable")) is None
+    assert describe_purgeable_set(cluster, ArchiveStatus(archived_set=GtidSet.parse("a:1-7"))) == "a:1-7"
+    assert describe_purgeable_set(cluster, ArchiveStatus(archived_set=GtidSet.parse("a:1-90"))) == "a:1-20"
 
 
 def test_clone_holds_only_the_log_that_follows_its_start():

@@ -22,6 +22,9 @@ REQUEST_TIMEOUT = timedelta(minutes=5)
 RETRY_TIMEOUT = timedelta(seconds=20)
 MAX_RETRY_COUNT = 4
 
+# obstore's runtime would start one thread for each core, in every agent and relay.
+os.environ.setdefault("TOKIO_WORKER_THREADS", "4")
+
 
 class S3Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """Explicit credentials, so that the client never queries a metadata service for others."""
@@ -115,6 +118,11 @@ class ObjectStore:
                 raise ObjectNotFoundError(f"{location} does not exist") from error
             cause = " ".join(str(error).partition("\n\nDebug source")[0].split())
             raise StorageError(f"cannot {action} {location}: {cause}") from error
+        except BaseException as error:
+            # A Rust panic, as when no thread can start, is no Exception and has no importable class.
+            if type(error).__name__ != "PanicException":
+                raise
+            raise StorageError(f"cannot {action} {location}: {error}") from error
 
 
 def _create_s3_store(bucket: str, prefix: str, settings: S3Settings) -> S3Store:

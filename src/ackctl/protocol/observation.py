@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.backlog import Backlog
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
@@ -262,6 +263,7 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     commit_statistics: CommitStatistics | None = None
     commit_delay: float = 0.0
     """Seconds that flow control adds to each commit group."""
+    archive: ArchiveStatus | None = None
 
     @property
     def has_no_copy(self) -> bool:
@@ -293,6 +295,7 @@ STATISTIC_FIELDS = (
     "dirty_size",
     "lag_seconds",
     "apply_rate",
+    "archive",
     "backlog",
     "commit_delay",
     "commit_latency",

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from ackctl.agent.archive.log_sources import LogSources
 from ackctl.agent.archive.maintenance import ArchiveMaintenance
-from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
+from ackctl.agent.instance.instance import Instance, describe_error
 from ackctl.agent.timing import Backoff
-from ackctl.backup.errors import BackupError, InvalidObjectError, ObjectExistsError, UnknownKeyError
+from ackctl.backup.errors import InvalidObjectError, ObjectExistsError, UnknownKeyError
 from ackctl.backup.repository import Repository
 from ackctl.backup.segments import SegmentUpload, find_last_number, read_segment
 from ackctl.engines.transaction_log import MissingLogError
@@ -86,7 +86,7 @@ class Archiver:
                 self._backoff.reset()
             except ObjectExistsError:
                 self._is_last_current = False
-            except (BackupError, MissingLogError, *OPERATION_ERRORS) as error:
+            except Exception as error:  # Nothing restarts this task, and the status shows the error.
                 self._is_last_current, self._opened_at = False, -math.inf
                 self._backoff.schedule_retry(time.monotonic())
                 if self._error is None:

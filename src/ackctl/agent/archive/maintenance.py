@@ -5,9 +5,9 @@ import contextlib
 import math
 import time
 
-from ackctl.agent.instance.instance import Instance
+from ackctl.agent.instance.instance import Instance, describe_error
 from ackctl.backup.catalog import Catalog, apply_retention, load_catalog
-from ackctl.backup.errors import BackupError, InvalidObjectError, ObjectNotFoundError
+from ackctl.backup.errors import InvalidObjectError, ObjectNotFoundError
 from ackctl.backup.layout import BACKUPS_DIRECTORY
 from ackctl.backup.manifest import read_manifest
 from ackctl.backup.repository import Repository
@@ -73,8 +73,8 @@ class ArchiveMaintenance:
                     self._catalog = await load_catalog(repository)
                 self._loaded_at = time.monotonic()
             self._error = None
-        except BackupError as error:
-            self._error = str(error)
+        except Exception as error:
+            self._error = describe_error(error)
 
 
 async def _has_new_manifest(repository: Repository, catalog: Catalog) -> bool:

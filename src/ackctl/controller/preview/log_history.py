@@ -2,9 +2,11 @@
 
 from collections.abc import Iterable
 
+from ackctl.backup.catalog import MAX_LIVE_ARCHIVE_AGE
 from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.status import create_instance_disk_status
+from ackctl.protocol.archive import format_time
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
@@ -49,8 +51,20 @@ def describe_lost_history(view: ClusterView, final: ClusterRecord, resources: Fl
         if remaining_names
         else "every remaining log starts at its clone"
     )
-    return (
-        f"log history is lost: {len(lost_set):,} transactions ({gtid_text}) are only in the logs of "
-        f"{', '.join(lost_sets)}, which reach back at least {format_age(lost_sets)}; {remainder}; "
-        "first copy what a point-in-time restore needs, and let every log reader catch up"
+    facts = (
+        f"{len(lost_set):,} transactions ({gtid_text}) are only in the logs of "
+        f"{', '.join(lost_sets)}, which reach back at least {format_age(lost_sets)}; {remainder}"
     )
+    archive = view.primary_observation.archive if view.primary_observation else None
+    if not final.spec.backup:
+        remedy = "first declare backup.url, or copy what a point-in-time restore needs"
+    elif not (archive and archive.restorable_since and archive.archived_until) or archive.error:
+        remedy = f"first wait until `ackctl backups {final.name}` can restore the present"
+    elif archive.archived_until < view.now - MAX_LIVE_ARCHIVE_AGE:
+        remedy = f"first wait for the log archive, which ends at {format_time(archive.archived_until)}"
+    else:
+        return (
+            f"log history leaves the cluster: {facts}; the log archive restores any time since "
+            f"{format_time(archive.restorable_since)}, but first let every log reader catch up"
+        )
+    return f"log history is lost: {facts}; {remedy}, and let every log reader catch up"

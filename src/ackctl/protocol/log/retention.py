@@ -40,7 +40,7 @@ def _get_position(view: ClusterView, instance: InstanceRecord) -> GtidSet | None
 
 
 def get_purgeable_set(view: ClusterView) -> GtidSet | None:
-    """Return what all members and reusable copies have applied, or None while a position is unknown.
+    """Return what all members, reusable copies and the archive have, or None while a position is unknown.
 
     A restart can lose received transactions, so only applied ones count.
     """
@@ -58,6 +58,12 @@ def get_purgeable_set(view: ClusterView) -> GtidSet | None:
         elif position is not None and instance.is_leaving and not instance.is_defective:
             # It is about to become a retained copy, and agents keep the last hold.
             positions.append(position)
+    if view.record.spec.backup:
+        # After a failover, any member's log can be the only one with what is not archived.
+        archive = view.primary_observation.archive if view.primary_observation else None
+        if archive is None or archive.archived_set is None:
+            return None
+        positions.append(archive.archived_set)
     return functools.reduce(operator.and_, positions) if positions else None
 
 
