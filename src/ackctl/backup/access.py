@@ -1,5 +1,7 @@
 """The table `[backup]` of an agent's or a controller's settings. The store holds none of these secrets."""
 
+import os
+
 from msgspec import Struct
 
 from ackctl.backup.errors import BackupError
@@ -15,6 +17,11 @@ class BackupAccess(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     key_file: str | None = None
     s3_file: str | None = None
     """TOML with the fields of `S3Settings`."""
+
+    def resolve_paths(self) -> "BackupAccess":
+        """Return the same access for a process with another working directory."""
+        key_file, s3_file = (path and os.path.abspath(path) for path in (self.key_file, self.s3_file))
+        return BackupAccess(key_file=key_file, s3_file=s3_file)
 
     def open_store(self, url: str) -> ObjectStore:
         if not (url.startswith("s3:") and self.s3_file):

@@ -8,13 +8,13 @@ import time
 from dataclasses import dataclass
 
 from ackctl.backup.errors import BackupError, InvalidObjectError
-from ackctl.backup.layout import get_backup_directory, get_manifest_name
-from ackctl.backup.manifest import list_manifests
+from ackctl.backup.layout import get_manifest_name
+from ackctl.backup.manifest import list_backup_objects, list_manifests
 from ackctl.backup.repository import Repository
 from ackctl.backup.segments import delete_segments, find_last_number, list_runs, read_segment, search_run
 from ackctl.protocol import archive
-from ackctl.protocol.archive import RestorableInterval, RestorePlan, Run
-from ackctl.protocol.backup import BackupManifest
+from ackctl.protocol.archive import RestorableInterval, Run
+from ackctl.protocol.backup import BackupManifest, RestorePlan
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 ARCHIVE_WAIT_TIMEOUT = 15.0
@@ -136,7 +136,6 @@ async def apply_retention(repository: Repository, catalog: Catalog, oldest_time:
     expired_ids = [item.backup_id for item in catalog.backups if item.finished_at < retained[0].start_time]
     for backup_id in expired_ids:
         await repository.delete([get_manifest_name(backup_id)])
-        directory = get_backup_directory(backup_id)
-        await repository.delete([f"{directory}/{name}" for name in await repository.list_names(directory)])
+        await repository.delete(await list_backup_objects(repository, backup_id))
     await delete_segments(repository, await _find_first_segment(repository, first_run, common_set))
     return bool(expired_ids)

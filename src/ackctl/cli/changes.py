@@ -15,6 +15,7 @@ from ackctl.api.rollouts import RolloutOptions
 from ackctl.cli import options, render
 from ackctl.cli.errors import EXIT_CHANGES_PLANNED, EXIT_FAILED, CommandFailedError
 from ackctl.cli.outcomes import find_unmet_results
+from ackctl.cli.render_backups import format_backup
 from ackctl.cli.render_changes import format_change
 from ackctl.cli.rollout_options import add_rollout_options, omit_unused_default, revert_option
 from ackctl.cli.rollouts import follow_rollout
@@ -97,6 +98,8 @@ def submit_change(
         raise CommandFailedError("\n".join(problems))
     if isinstance(request, types.VerifyRequest) and not request.skip:
         click.echo(render.format_verified_clusters(ready), err=as_json)
+    elif isinstance(request, types.BackupRequest):
+        click.echo("\n".join(f"{item.name}: {format_backup(item.backup)}" for item in ready), err=as_json)
     elif isinstance(request, types.ThrottleRequest):
         lines = (f"{item.name}: {render.format_throttle(item.throttle)}" for item in ready)
         click.echo("\n".join(lines), err=as_json)

@@ -38,6 +38,9 @@ def find_unmet_results(
         yield from _check_removals((request.instance,), status)
     elif isinstance(request, types.VerifyRequest):
         yield from () if request.skip else _check_verification(client, request, status)
+    elif isinstance(request, types.BackupRequest):
+        if status.backup and status.backup.is_requested:
+            yield f"{status.backup.failure_count} attempts failed, and more follow: {status.backup.error}"
     elif isinstance(request, types.ThrottleRequest):
         if (throttle := status.throttle) and (throttle.mode, throttle.rate) != (request.mode, request.rate):
             yield "another throttle has superseded it"

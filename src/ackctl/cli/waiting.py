@@ -13,6 +13,7 @@ from ackctl.api.types import ClusterStatus
 from ackctl.cli import render
 from ackctl.cli.display import open_display
 from ackctl.cli.errors import CommandFailedError
+from ackctl.cli.render_backups import format_backup
 from ackctl.config.units import format_duration
 
 POLL_TIMEOUT = 1.0
@@ -100,9 +101,11 @@ def _is_ready(cluster: ClusterStatus, target: WaitTarget) -> bool:
 
 
 def _can_progress(cluster: ClusterStatus) -> bool:
-    """A requested verification also runs in a paused or blocked cluster."""
+    """A requested verification or backup also runs in a paused or blocked cluster."""
     is_verifying = cluster.verification is not None and cluster.verification.finished_at is None
     if is_verifying and any(instance.comparison for instance in cluster.instances):
+        return True
+    if cluster.backup and cluster.backup.is_requested and (cluster.backup.instance or cluster.backup.error):
         return True
     is_stopped = cluster.is_paused or cluster.state in ("blocked", "paused")
     return not is_stopped and cluster.reason_code != "servers_unguarded"
@@ -131,6 +134,8 @@ def _format_progress(clusters: Sequence[ClusterStatus], pending: Sequence[Cluste
     lines = [render.format_state_counts(clusters)] if len(clusters) > 1 else []
     for cluster in render.sort_by_urgency(pending)[: render.MAX_DETAILED_CLUSTERS]:
         lines.append(render.format_headline(cluster))
+        if cluster.backup and cluster.backup.is_requested:
+            lines.append(f"  {format_backup(cluster.backup)}")
         lines += (
             f"  {instance.name}: {render.format_clone(instance.name, instance.clone)}"
             for instance in cluster.instances

@@ -79,7 +79,7 @@ async def serve_controller(
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         supervisor = Supervisor(settings, cache, membership, agents, tasks)
         queries = QueryService(cache, membership, supervisor, peer_session, security.tls)
-        changes = ChangeService(cache, supervisor.resources, queries, agents)
+        changes = ChangeService(cache, supervisor.resources, queries, agents, settings.backup)
         certificates = CertificateMonitor(settings, supervisor.streams)
         application = create_api(security, queries, changes, certificates, lambda: membership.has_joined)
         server = await start_server(application, settings.listen_address, security)

@@ -91,6 +91,14 @@ class RecipientPort(Protocol):
         """Return why the donor's connection ended, after its last byte has been written."""
 
 
+class RequestPort(Protocol):
+    """A relay that reads the donor's stream without a recipient."""
+
+    def submit_request(self, request: bytes) -> None: ...
+
+    def end_stream(self) -> None: ...
+
+
 class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
     """What the relay beside an instance needs to know of it."""
 
@@ -107,6 +115,10 @@ class CloneEndpoint(Struct, frozen=True, kw_only=True, tag=True):
 
     def parse_stream(self) -> StreamParser:
         """Locate file content in the donor's stream. A wrong location only costs link bytes."""
+        raise NotImplementedError
+
+    def request_stream(self, port: RequestPort) -> StreamParser:
+        """Submit the requests of a recipient. Raise `CloneStreamError` if the donor reports a failure."""
         raise NotImplementedError
 
     def list_basis_paths(self, path: str) -> list[str]:

@@ -184,13 +184,3 @@ def find_restorable_start(
         ),
         default=None,
     )
-
-
-class RestorePlan(Struct, frozen=True, kw_only=True):
-    backup_id: str
-    first_segment: int = 0
-    last_segment: int = -1
-    """Inclusive. The default replays nothing."""
-    to_time: float | None = None
-    """The replay ends before the first transaction with a later commit time."""
-    before_gtid: str | None = None

@@ -8,6 +8,7 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from ackctl.config.spec import BackupSpec, EngineSettings
 from ackctl.protocol.account_secrets import AccountSecrets
+from ackctl.protocol.backup import BackupOrder, RestoreOrder
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import KeepTail, TailOrder
 from ackctl.protocol.pacing import PacingOverride
@@ -49,6 +50,8 @@ class Peer(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Bootstrap(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """Create the first copy of a new cluster."""
+
+    restore: RestoreOrder | UnsetType = UNSET
 
 
 class ChainMember(NamedTuple):
@@ -300,6 +303,7 @@ class Configuration(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """A member may share its keyring file, and a rotation on any primary would replicate to it."""
     pacing_override: PacingOverride | UnsetType = UNSET
     backup: BackupSpec | UnsetType = UNSET
+    backup_order: BackupOrder | UnsetType = UNSET
     is_held: bool = False
     """While the replica has a source, a stopped applier is neither restarted nor reported as failed."""
     is_hold_strict: bool | UnsetType = UNSET

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.backlog import Backlog
+from ackctl.protocol.backup import BackupProgress, BackupReport
 from ackctl.protocol.commit_statistics import CommitStatistics
 from ackctl.protocol.configuration import INITIAL_VERSION, Version
 from ackctl.protocol.findings import SuspectTable
@@ -194,6 +195,8 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     verification: VerificationReport | None = None
     """Set while the configuration has a `VerificationOrder`, also while the server is down."""
     verification_progress: VerificationProgress | None = None
+    backup: BackupReport | None = None
+    backup_progress: BackupProgress | None = None
     limited_by: Limit | None = None
     """What holds back the clone, the catch-up or the comparison of this instance."""
     notices: tuple[Notice, ...] = ()
@@ -301,6 +304,7 @@ STATISTIC_FIELDS = (
     "commit_latency",
     "commit_statistics",
     "verification_progress",
+    "backup_progress",
     "limited_by",
 )
 POSITION_FIELDS = ("held_set", "applied_set", "purged_set")

@@ -6,6 +6,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from ackctl.config.spec import ClusterSpec
 from ackctl.protocol.account_secrets import AccountSecrets
+from ackctl.protocol.backup import BackupSchedule, RestoreOrder
 from ackctl.protocol.configuration import (
     INITIAL_VERSION,
     CloneOrder,
@@ -444,6 +445,12 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Why no rows are compared until the next request or promotion."""
     is_verification_waived: bool = False
     """An operator lets the pending removals and switchover proceed without comparisons."""
+    backups: BackupSchedule | UnsetType = UNSET
+    restore: RestoreOrder | UnsetType = UNSET
+
+    @property
+    def backup_schedule(self) -> BackupSchedule:
+        return self.backups or BackupSchedule()
 
     @property
     def cluster_id(self) -> str:

@@ -25,6 +25,8 @@ from ackctl.relay.messages import (
     send_message,
 )
 from ackctl.relay.source import SourceRelay
+from ackctl.relay.storage.backup import BackupRelay
+from ackctl.relay.storage.restore import RestoreRelay
 from ackctl.relay.tasks import run_until_first_exit
 from ackctl.transport.files import write_private_file
 
@@ -38,10 +40,18 @@ async def _wait_for_deletion() -> None:
         await asyncio.sleep(DELETION_POLL_INTERVAL)
 
 
+def _create_relay(
+    settings: RelaySettings, *listeners: socket.socket
+) -> MemberRelay | SourceRelay | RestoreRelay | BackupRelay:
+    if settings.storage:
+        return RestoreRelay(settings, *listeners) if settings.storage.is_restore else BackupRelay(settings)
+    return MemberRelay(settings, *listeners) if settings.member else SourceRelay(settings, *listeners)
+
+
 async def run_relay(agent_listener: socket.socket, *listeners: socket.socket) -> None:
     disable_core_dumps()
     settings = msgspec.json.decode(Path(SETTINGS_FILE).read_bytes(), type=RelaySettings)
-    relay = MemberRelay(settings, *listeners) if settings.member else SourceRelay(settings, *listeners)
+    relay = _create_relay(settings, *listeners)
 
     async def serve_agent(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(*CONNECTION_ERRORS), contextlib.closing(writer):

@@ -8,10 +8,13 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from ackctl.backup.access import BackupAccess
+from ackctl.backup.repository import Repository
 from ackctl.engines.clone_stream import write_bytes
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
 from ackctl.protocol.grant import Grant, Usage
+from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.pacing import Limit
 
 SETTINGS_FILE = "relay.json"
@@ -46,6 +49,35 @@ class RelayLimits(Struct, frozen=True, kw_only=True):
     members: tuple[str, ...]
 
 
+class StorageTask(Struct, frozen=True, kw_only=True):
+    """A backup or a restore, whose relay belongs to no chain."""
+
+    access: BackupAccess
+    url: str
+    cluster: str
+    cluster_id: str
+    backup_id: str
+    is_restore: bool = False
+    attempt: int = 0
+    applied_set: GtidSet = EMPTY_GTID_SET
+    started_at: float = 0.0
+    """The last three are for the agent that writes the manifest."""
+
+    def open_repository(self) -> Repository:
+        return self.access.open_repository(self.url, self.cluster, self.cluster_id)
+
+
+class StorageStatus(Struct, kw_only=True):
+    run_id: str = ""
+    chunk_count: int = 0
+    is_complete: bool = False
+    """Every chunk of the backup is stored."""
+    is_unusable: bool = False
+    """The restore has failed because of an object."""
+    blocker: str | None = None
+    """The error of a request that is being repeated."""
+
+
 class RelaySettings(Struct, frozen=True, kw_only=True):
     format_version: int = 1
     chain_id: str
@@ -66,6 +98,7 @@ class RelaySettings(Struct, frozen=True, kw_only=True):
     """Absolute paths of old or partial data directories on a member's host, in order of preference."""
     answer_timeout: float = ANSWER_TIMEOUT
     """Seconds that an offer waits for the other members after its first answer."""
+    storage: StorageTask | None = None
 
 
 class RelayUpdate(Struct, frozen=True):
@@ -94,6 +127,7 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     usage: Usage = Usage()
     limit: Limit | None = None
     """What holds the chain back, on any of its hosts."""
+    storage: StorageStatus | None = None
 
 
 class Subscription(Struct, frozen=True, tag=True):

@@ -10,7 +10,7 @@ from ackctl.backup.repository import Repository
 from ackctl.backup.segments import iterate_parts, read_stored_segment
 from ackctl.engines.interface import Engine
 from ackctl.engines.transaction_log import ReplayLimit
-from ackctl.protocol.archive import RestorePlan
+from ackctl.protocol.backup import RestorePlan
 from ackctl.protocol.gtid import GtidSet
 
 CONCURRENT_READ_COUNT = 16

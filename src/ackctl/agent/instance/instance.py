@@ -22,7 +22,12 @@ from ackctl.agent.instance.compression_sampler import CompressionSampler
 from ackctl.agent.instance.log_directories import LogDirectories
 from ackctl.agent.instance.pacing import InstancePacing
 from ackctl.agent.instance.position_file import LogPosition, PositionFile
-from ackctl.agent.instance.reported_texts import append_notice, mask_control_characters, mask_report
+from ackctl.agent.instance.reported_texts import (
+    append_notice,
+    mask_backup_errors,
+    mask_control_characters,
+    mask_report,
+)
 from ackctl.agent.instance.retained_directory import RetainedDirectory
 from ackctl.agent.instance.start_tracker import StartTracker
 from ackctl.agent.instance.state_file import StateFile
@@ -40,6 +45,7 @@ from ackctl.engines.log_volumes import load_layout, may_be_unmounted
 from ackctl.engines.process_identity import read_process_identity
 from ackctl.protocol.archive import AckEvidence
 from ackctl.protocol.archive_status import ArchiveStatus
+from ackctl.protocol.backup import BackupProgress, BackupReport
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance import provisioning
@@ -161,6 +167,9 @@ class Instance:
         self._verification: VerificationReport | None = None
         self._verified_incarnation: str | None = None
         self._verification_progress: VerificationProgress | None = None
+        self._backup: BackupReport | None = None
+        self._backup_progress: BackupProgress | None = None
+        self.has_new_configuration = asyncio.Event()
         self._pushed_observation: Observation | None = None
         self._pushed_at = -math.inf
         self._wakeup = asyncio.Event()
@@ -191,6 +200,7 @@ class Instance:
             self.is_hold_confirmed = False
             self.state_file.update(is_hold_ended=UNSET)
         self.state_file.update(configuration=configuration)
+        self.has_new_configuration.set()
         return True
 
     def advance_provisioning(self, event: provisioning.Event) -> None:
@@ -434,6 +444,9 @@ class Instance:
             clone_timing=stored.clone_timing,
             verification=self._get_verification(state, fields.get("incarnation")),
             verification_progress=self._verification_progress,
+            backup=self._backup,
+            backup_progress=self._backup_progress,
+            archive=self.archive_status,
             limited_by=self.pacing.get_limit(),
             **fields,
         )
@@ -451,6 +464,11 @@ class Instance:
             report = self._get_verification(observation.state, observation.incarnation)
             if report != observation.verification:
                 self.amend_observation(verification=report, verification_progress=progress)
+
+    def publish_backup(self, report: BackupReport | None, progress: BackupProgress | None) -> None:
+        """`progress` waits for the next observation."""
+        self._backup, self._backup_progress = mask_backup_errors(report, progress)
+        self.amend_observation(backup=self._backup)
 
     def _get_verification(self, state: InstanceState, incarnation: str | None) -> VerificationReport | None:
         has_same_files = state is not InstanceState.WIPED and incarnation in (

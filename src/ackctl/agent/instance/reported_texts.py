@@ -5,6 +5,7 @@ import time
 
 from msgspec.structs import replace
 
+from ackctl.protocol.backup import BackupProgress, BackupReport
 from ackctl.protocol.observation import Notice, Observation
 from ackctl.protocol.verification import VerificationReport
 
@@ -34,11 +35,22 @@ def mask_report(report: VerificationReport) -> VerificationReport:
     return replace(report, differences=differences, error=report.error and _mask_text(report.error))
 
 
+def mask_backup_errors(
+    report: BackupReport | None, progress: BackupProgress | None
+) -> tuple[BackupReport | None, BackupProgress | None]:
+    return (
+        report and replace(report, error=report.error and _mask_text(report.error)),
+        progress and replace(progress, blocker=progress.blocker and _mask_text(progress.blocker)),
+    )
+
+
 def mask_control_characters(observation: Observation) -> Observation:
     """Replace the characters that an operator's terminal would execute."""
     clone, progress = observation.clone, observation.verification_progress
+    archive = observation.archive
     return replace(
         observation,
+        archive=replace(archive, error=_mask_text(archive.error)) if archive and archive.error else archive,
         warnings=tuple(map(_mask_text, observation.warnings)),
         clone=replace(clone, error=_mask_text(clone.error)) if clone and clone.error else clone,
         verification_progress=replace(progress, blocker=_mask_text(progress.blocker))

@@ -36,10 +36,12 @@ class JobKind(Enum):
     FIRST_START = "first_start"
     CATCH_UP = "catch_up"
     VERIFICATION = "verification"
+    BACKUP = "backup"
 
 
 _DIRECTIONS = {
     JobKind.SOURCE: Direction.SEND,
+    JobKind.BACKUP: Direction.SEND,
     JobKind.MEMBER: Direction.RECEIVE,
     JobKind.CATCH_UP: Direction.RECEIVE,
 }

@@ -13,6 +13,7 @@ from ackctl.agent.jobs.relay_job import RelayJob
 from ackctl.agent.jobs.scheduler import JobKind
 from ackctl.agent.provisioning.disk_pacing import ensure_disk_limiter
 from ackctl.agent.resources.relay_process import (
+    BACKUP_DIRECTORY_NAME,
     SOURCE_DIRECTORY_PREFIX,
     RelayProcess,
     derive_credentials,
@@ -71,6 +72,8 @@ class CloneSources:
         instance = self._instance
         if request.cluster_id != instance.state_file.current.configuration.cluster_id:
             raise EngineError(f"{instance.name} does not belong to cluster_id={request.cluster_id}")
+        # A server donates one clone at a time, and a backup can resume.
+        await RelayProcess(self._directory, BACKUP_DIRECTORY_NAME).stop()
         relay = RelayProcess(self._directory, SOURCE_DIRECTORY_PREFIX + request.chain_id)
         if not relay.is_started():
             if not (instance.state_file.current.provisioning.has_had_data and instance.has_process()):

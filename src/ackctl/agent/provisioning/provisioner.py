@@ -1,4 +1,4 @@
-"""Gives an instance its data, by bootstrap or by clone. Each call resumes from the stored phase."""
+"""Gives an instance its data, by bootstrap, restore or clone. Each call resumes from the stored phase."""
 
 import asyncio
 import time
@@ -12,10 +12,13 @@ from ackctl.agent.jobs.scheduler import Job, JobKind
 from ackctl.agent.provisioning.clone_check import find_clone_damage
 from ackctl.agent.provisioning.donor_keys import match_donor_keyring
 from ackctl.agent.provisioning.recipient import ChainMembership
+from ackctl.agent.provisioning.restore import Restore
 from ackctl.agent.resources.cpu_priority import lower_cpu_priority
 from ackctl.agent.resources.relay_process import SOURCE_DIRECTORY_PREFIX, list_relays, stop_relays
 from ackctl.agent.timing import align_poll_interval, get_wait_poll_interval
 from ackctl.engines.interface import CloneStatus, EngineError, ProcessState
+from ackctl.engines.restored_copy import get_restore_marker_path
+from ackctl.protocol.backup import RestoreOrder
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle
 from ackctl.protocol.disk import HostDisk
 from ackctl.protocol.instance.activity import (
@@ -51,9 +54,11 @@ UNLIMITED_RATE = 2**40
 async def provision_instance(instance: Instance) -> None:
     """Return when the phase or the configuration has changed."""
     order, state = instance.configuration.provisioning, instance.state_file.current.provisioning
-    if state.attempt is None and instance.engine.has_data_files():
+    if isinstance(order, Bootstrap) and order.restore:
+        await _restore_data(instance, order.restore)
+    elif state.attempt is None and instance.engine.has_data_files():
         await _store_event(instance, ProvisioningEvent.COPY_COMPLETED)
-    elif state.phase is ProvisioningPhase.COPYING and _is_copy_complete(instance):
+    elif state.phase is ProvisioningPhase.COPYING and state.attempt and _is_copy_complete(instance):
         if instance.engine.get_process_state() is ProcessState.SHUTTING_DOWN:
             await instance.stop_process()
         await stop_relays(instance.engine.context.runtime_directory)
@@ -86,6 +91,34 @@ async def provision_instance(instance: Instance) -> None:
         except OPERATION_ERRORS as error:
             instance.log.warning("clone_failed", attempt=order.attempt, error=describe_error(error))
             instance.advance_provisioning(AttemptFailed(describe_error(error)))
+
+
+async def _restore_data(instance: Instance, order: RestoreOrder) -> None:
+    async def run_restore() -> None:
+        if error := await Restore(instance, order).run():
+            instance.log.warning("restore_failed", error=error)
+            instance.advance_provisioning(AttemptFailed(error))
+        else:
+            instance.advance_provisioning(ProvisioningEvent.COPY_COMPLETED)
+
+    async def wait_for_withdrawal() -> None:
+        while instance.configuration.is_supervised and instance.configuration.provisioning:
+            await instance.wait_for_wakeup(None)
+
+    state = instance.state_file.current.provisioning
+    if state.phase is ProvisioningPhase.FAILED:
+        await instance.stop_process()
+        instance.publish_observation(InstanceState.PROVISIONING, error=state.error)
+        await instance.wait_for_wakeup(None)
+    elif state.phase is ProvisioningPhase.COPYING:
+        await run_until_first_exit(run_restore(), wait_for_withdrawal())
+        await instance.state_file.flush()
+        if instance.state_file.current.provisioning.has_had_data:
+            get_restore_marker_path(instance.engine.context).unlink()
+    else:
+        instance.publish_observation(InstanceState.PROVISIONING, error=_get_last_error(instance))
+        await _initialize_data(instance, 0, is_first_copy=False)
+        await _store_event(instance, ProvisioningEvent.INITIALIZED)
 
 
 async def maintain_bases(instance: Instance, get_disk: Callable[[], HostDisk | None]) -> None:

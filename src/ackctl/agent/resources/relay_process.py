@@ -43,6 +43,7 @@ ALLOCATOR_TUNABLES = (
 """Reuse freed blocks. By default each one returns to the kernel, and costs a page fault for each 4 KiB."""
 RELAYS_DIRECTORY_NAME = "relays"
 MEMBER_DIRECTORY_NAME = "member"
+BACKUP_DIRECTORY_NAME = "backup"
 SOURCE_DIRECTORY_PREFIX = "source-"
 PID_FILE = "relay.pid"
 SOCKET_FILE = "relay.sock"
@@ -117,8 +118,13 @@ class RelayProcess:
     def read_settings(self) -> RelaySettings:
         return msgspec.json.decode((self.directory / SETTINGS_FILE).read_bytes(), type=RelaySettings)
 
-    def start(self, settings: RelaySettings, agent: AgentSettings, port: int, credentials: str) -> None:
-        """The process inherits listening sockets, so its addresses accept connections at once."""
+    def start(
+        self, settings: RelaySettings, agent: AgentSettings, port: int = 0, credentials: str = ""
+    ) -> None:
+        """The process inherits listening sockets, so its addresses accept connections at once.
+
+        Only the relays of a chain need `port` and `credentials`.
+        """
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private_file(self.directory / CREDENTIALS_FILE, credentials)
         for name in (SOCKET_FILE, STOP_REQUEST_FILE, RESULT_FILE):
@@ -127,10 +133,11 @@ class RelayProcess:
             listeners = [stack.enter_context(socket.socket(socket.AF_UNIX))]
             listeners[0].bind(stack.enter_context(self._open_socket_path()))
             listeners[0].listen()
-            family = socket.AF_INET6 if ":" in agent.bind_host else socket.AF_INET
-            listeners.append(
-                stack.enter_context(socket.create_server((agent.bind_host, port), family=family))
-            )
+            if not settings.storage:
+                family = socket.AF_INET6 if ":" in agent.bind_host else socket.AF_INET
+                listeners.append(
+                    stack.enter_context(socket.create_server((agent.bind_host, port), family=family))
+                )
             settings = replace(
                 settings,
                 is_paced=agent.paces_clones,

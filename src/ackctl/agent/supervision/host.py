@@ -21,6 +21,7 @@ from ackctl.agent.instance.state_file import STATE_FILE_NAME, DamagedStateError,
 from ackctl.agent.jobs.scheduler import JobScheduler
 from ackctl.agent.leases.exchange import LeaseExchange
 from ackctl.agent.peers import PeerClient
+from ackctl.agent.provisioning.backup import follow_backup_orders
 from ackctl.agent.provisioning.donor import CloneSources
 from ackctl.agent.provisioning.provisioner import maintain_bases
 from ackctl.agent.provisioning.start_pacer import pace_first_start
@@ -241,6 +242,7 @@ class Host:
             pace_first_start(instance),
             archive_log_forever(instance),
             maintain_bases(instance, lambda: self.disk.report),
+            follow_backup_orders(instance),
             Supervisor(instance).run(),
             self.disk.monitor_instance(instance),
         )

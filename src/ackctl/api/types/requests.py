@@ -136,6 +136,20 @@ class ClusterChange(Change, frozen=True, kw_only=True):
     dry_run: bool = False
 
 
+class BackupRequest(ClusterChange, frozen=True, kw_only=True):
+    """A pattern or a label skips the clusters that have no `backup`."""
+
+
+class RestoreRequest(Change, frozen=True, kw_only=True):
+    cluster: Annotated[Name, Meta(description="The new cluster.")]
+    source: Annotated[str, Meta(max_length=1024, description="A cluster, or the URL of its backups.")]
+    to_time: Annotated[float, Meta(ge=0, le=2**33)] | None = None
+    before_gtid: Annotated[Name | None, Meta(description="Without this and `to_time`, the newest point.")] = (
+        None
+    )
+    dry_run: bool = False
+
+
 class ResizeRequest(ClusterChange, frozen=True, kw_only=True):
     replicas: Annotated[
         int | None,

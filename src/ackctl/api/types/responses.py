@@ -100,6 +100,27 @@ class VerificationStatus(Struct, frozen=True, kw_only=True):
     error: Annotated[str | None, Meta(description="Why some rows were not compared.")] = None
 
 
+class BackupStatus(Struct, frozen=True, kw_only=True):
+    last_backup_id: Annotated[str | None, Meta(description="None if the store knows of no complete one.")] = (
+        None
+    )
+    last_finished_at: float | None = None
+    next_start_at: Annotated[float | None, Meta(description="None while a backup is due or runs.")] = None
+    is_requested: Annotated[
+        bool, Meta(description="No backup that began after the last command is complete.")
+    ] = False
+    instance: Annotated[str | None, Meta(description="The replica from which a backup is being taken.")] = (
+        None
+    )
+    copied_bytes: int = 0
+    total_bytes: int = 0
+    stored_bytes: Annotated[int, Meta(description="What this attempt has uploaded for `copied_bytes`.")] = 0
+    failure_count: Annotated[
+        int, Meta(description="The failed attempts since the last command or success.")
+    ] = 0
+    error: str | None = None
+
+
 class InstanceDiskStatus(Struct, frozen=True, kw_only=True):
     total_size: int
     data_growth_rate: int
@@ -273,6 +294,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     verification_error: Annotated[
         str | None, Meta(description="Why no rows are compared until the next `verify` or promotion.")
     ] = None
+    backup: Annotated[BackupStatus | None, Meta(description="None if the spec has no `backup`.")] = None
     throttle: ThrottleStatus | None = None
     is_throttle_confirmed: Annotated[
         bool, Meta(description="The agents have received `throttle`, or its end.")

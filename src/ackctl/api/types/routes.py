@@ -10,6 +10,7 @@ from ackctl.api.types.requests import (
     AdoptRequest,
     AdoptServersRequest,
     ApplyRequest,
+    BackupRequest,
     CancelRequest,
     CancelRolloutRequest,
     CordonRequest,
@@ -27,6 +28,7 @@ from ackctl.api.types.requests import (
     Request,
     ResizeRequest,
     RestartRequest,
+    RestoreRequest,
     ResumeReaderRequest,
     ResumeRequest,
     ResumeRolloutRequest,
@@ -77,6 +79,8 @@ RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change repl
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
 VERIFY = Route("POST", "/v1/verify", VerifyRequest, ChangeResponse, "Compare the rows of the copies")
 THROTTLE = Route("POST", "/v1/throttle", ThrottleRequest, ChangeResponse, "Change the pacing of clones")
+BACKUP = Route("POST", "/v1/backup", BackupRequest, ChangeResponse, "Take a backup")
+RESTORE = Route("POST", "/v1/restore", RestoreRequest, ChangeResponse, "Create a cluster from a backup")
 SWITCHOVER = Route("POST", "/v1/switchover", SwitchoverRequest, ChangeResponse, "Promote a replica")
 FAILOVER = Route("POST", "/v1/failover", FailoverRequest, ChangeResponse, "Order a failover")
 HOLD = Route("POST", "/v1/hold", HoldRequest, ChangeResponse, "Hold a replica for maintenance")
@@ -118,6 +122,8 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     REPLACE,
     VERIFY,
     THROTTLE,
+    BACKUP,
+    RESTORE,
     SWITCHOVER,
     FAILOVER,
     HOLD,

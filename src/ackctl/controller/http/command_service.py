@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ackctl.api import types as api
+from ackctl.backup.access import BackupAccess
 from ackctl.config.changes import KeyChange
 from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
@@ -32,7 +33,13 @@ STORE_TIMEOUT = 5.0
 
 
 def _is_dry_run(request: api.Change) -> bool:
-    dry_run_types = (api.ApplyRequest, api.ClusterChange, api.DrainRequest, api.ResumeReaderRequest)
+    dry_run_types = (
+        api.ApplyRequest,
+        api.ClusterChange,
+        api.DrainRequest,
+        api.ResumeReaderRequest,
+        api.RestoreRequest,
+    )
     return isinstance(request, dry_run_types) and request.dry_run
 
 
@@ -45,8 +52,14 @@ def require_dry_run(route: api.Route[Any, Any], request: api.Change) -> None:
 
 class ChangeService:
     def __init__(
-        self, cache: StoreCache, resources: FleetResources, queries: QueryService, agents: AgentClient
+        self,
+        cache: StoreCache,
+        resources: FleetResources,
+        queries: QueryService,
+        agents: AgentClient,
+        backup_access: BackupAccess | None = None,
     ) -> None:
+        self._backup_access = backup_access or BackupAccess()
         self._cache = cache
         self._resources = resources
         self._queries = queries
@@ -60,7 +73,9 @@ class ChangeService:
         async with self._read_only_lock if is_read_only else contextlib.nullcontext():
             await self._cache.catch_up(STORE_TIMEOUT)
             submission = RolloutSubmission(self._cache, request, actor)
-            context = CommandContext(self._cache, self._agents, submission.deferral, is_read_only)
+            context = CommandContext(
+                self._cache, self._agents, submission.deferral, is_read_only, self._backup_access
+            )
             response = await self._submit_change(route, request, actor, submission, context)
         return replace(response, warnings=(*response.warnings, *context.warnings))
 

@@ -12,8 +12,10 @@ from time import monotonic
 
 from ackctl.engines.clone_stream import (
     CloneEndpoint,
+    CloneStreamError,
     DonorConnection,
     RecipientPort,
+    RequestPort,
     SendBytes,
     StreamParser,
     StreamRange,
@@ -29,7 +31,7 @@ QUEUE_DURATION = 0.1
 _BANDWIDTH, _INSTANCE_IDLE_AT, _RELAY_IDLE_AT = range(3)
 """The floats in the link file of `ackctl.sim.link`."""
 _FRAME_HEADER = struct.Struct("<BI8x")
-_CLONE_FILE, _CLONE_DATA = 8, 9
+_REFUSAL, _CLONE_FILE, _CLONE_DATA, _CLONE_END = 5, 8, 9, 10
 """The frames of `ackctl.sim.peer`."""
 
 
@@ -129,6 +131,16 @@ class SimCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
                 offset += size
             else:
                 yield StreamRange(size)
+
+    def request_stream(self, port: RequestPort) -> StreamParser:
+        port.submit_request(b"")
+        while True:
+            kind, size = _FRAME_HEADER.unpack((yield _FRAME_HEADER.size))
+            if kind == _REFUSAL:
+                raise CloneStreamError((yield size).decode(errors="replace"))
+            if kind == _CLONE_END:
+                port.end_stream()
+            yield StreamRange(size)
 
     def list_basis_paths(self, path: str) -> list[str]:
         return [f"clone.partial/{path}", f"clone.complete/{path}", path]

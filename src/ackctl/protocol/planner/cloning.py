@@ -369,6 +369,7 @@ def _rank_donors(
             donor.is_caught_up and view.is_lagging(donor),
             view.is_acker(donor),
             -sum(get_lineage(view.record, item, donor) for item in idle_recipients),
+            bool(donor.configuration.backup_order),
             resources.count_commit_neighbors(view.record, donor.placement.host),
             donor.placement.zone not in recipient_zones,
         ),

@@ -11,6 +11,7 @@ from ackctl.protocol.instance.health import HEALTHY, HealthState
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner import (
     acks,
+    backup,
     cloning,
     completion,
     decommission,
@@ -264,6 +265,7 @@ PRIORITIES = (
         lambda c: restart.plan_next_instance(c.view, c.resources),
         is_pausable=True,
     ),
+    Operation("a backup yields its replica to every step above", lambda c: backup.plan_backup(c.view)),
     Operation(
         "a release ends all other work",
         lambda c: decommission.plan_release(c.view, c.resources),
@@ -325,9 +327,17 @@ def _plan_creation(view: ClusterView, resources: Resources) -> Decisions:
             yield Promote(instance.member, evidence.held_set)
         observation = view.get_current_observation(instance)
         is_empty = observation is not None and observation.state is InstanceState.PROVISIONING
-        if is_empty and not instance.has_data and instance.configuration.provisioning != Bootstrap():
+        if (
+            is_empty
+            and not instance.has_data
+            and not isinstance(instance.configuration.provisioning, Bootstrap)
+        ):
             # A recovery can find clone recipients whose only donor is lost.
             yield DiscardInstance(instance.name)
+    if outcome := backup.explain_restore(view):
+        yield outcome
+    if isinstance(outcome, Blocked):
+        return
     yield from sizing.plan_replacements(view, resources)
     yield from sizing.plan_additions(view, resources)
     yield from _explain_problems(view)

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from ackctl.config.spec import ClusterSpec
 from ackctl.protocol import record_updates
+from ackctl.protocol.backup import RestoreOrder
 from ackctl.protocol.commands import CommandError, raise_counts
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
     INITIAL_VERSION,
+    Bootstrap,
     CloneOrder,
     Configuration,
     Disposition,
@@ -289,6 +291,7 @@ class _Recovery:
             failover=None,
             switchover=None,
             restart=None,
+            restore=self._find_restore_order() or intent.restore,
             decommission=Decommission(disposition, is_final=self.manifest.is_ended)
             if (disposition := self.manifest.disposition)
             else None,
@@ -298,6 +301,13 @@ class _Recovery:
         for name in record.instances:
             record = record_updates.configure_instance(record, name)
         return record
+
+    def _find_restore_order(self) -> RestoreOrder | None:
+        """Without it, the replacement of an unfinished restore would be an empty database."""
+        orders = (instance.configuration.provisioning for instance in self.history.instances)
+        return next(
+            (order.restore for order in orders if isinstance(order, Bootstrap) and order.restore), None
+        )
 
     def _choose_epoch(self) -> int:
         """The clock, in milliseconds, keeps the epoch above one that only an unreachable host has seen."""
@@ -358,6 +368,7 @@ class _Recovery:
             errant_set=errant_set,
             tail_order=None,
             verification=UNSET,
+            backup_order=UNSET,
             disposition=self.manifest.disposition and found.configuration.disposition,
             manifest=None,
         )

@@ -41,7 +41,7 @@ class AddInstance(Step, frozen=True):
             backup=record.spec.backup,
             account_secrets=record.account_secrets,
             cluster_secret=record.cluster_secret,
-            provisioning=None if record.primary else Bootstrap(),
+            provisioning=None if record.primary else Bootstrap(record.restore),
         )
         added = InstanceRecord(
             placement=self.placement,

@@ -4,7 +4,16 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from ackctl.api import types as api
-from ackctl.controller.http.commands import apply, clusters, hosts, lifecycle, recovery, rollouts, throttle
+from ackctl.controller.http.commands import (
+    apply,
+    backups,
+    clusters,
+    hosts,
+    lifecycle,
+    recovery,
+    rollouts,
+    throttle,
+)
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.idempotency import Edit
 
@@ -27,6 +36,8 @@ COMMAND_HANDLERS = dict(
         _bind_handler(api.REPLACE, clusters.handle_replace),
         _bind_handler(api.VERIFY, clusters.handle_verify),
         _bind_handler(api.THROTTLE, throttle.handle_throttle),
+        _bind_handler(api.BACKUP, backups.handle_backup),
+        _bind_handler(api.RESTORE, backups.handle_restore),
         _bind_handler(api.SWITCHOVER, clusters.handle_switchover),
         _bind_handler(api.FAILOVER, clusters.handle_failover),
         _bind_handler(api.HOLD, clusters.handle_hold),

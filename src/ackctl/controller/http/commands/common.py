@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from ackctl.api import types as api
+from ackctl.backup.access import BackupAccess
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
@@ -28,6 +29,7 @@ class CommandContext:
     deferral: Deferral = field(default_factory=Deferral)
     is_read_only: bool = False
     """The caller may only preview. Its addresses must get no credentials, and its options must not run."""
+    backup_access: BackupAccess = field(default_factory=BackupAccess)
     warnings: list[str] = field(default_factory=list)
 
 

@@ -20,17 +20,34 @@ from ackctl.engines.clone_stream import (
     DonorConnection,
     PageFile,
     RecipientPort,
+    RequestPort,
     SplitBlocks,
     StreamParser,
     StreamRange,
     accept_connections,
 )
 from ackctl.engines.mysql.cloning.block_splitter import BlockSplitter
+from ackctl.engines.mysql.cloning.clone_requests import (
+    ACK,
+    COMPLETE,
+    DATA,
+    DESCRIPTOR,
+    EMPTY_LOCATOR,
+    EXECUTE,
+    EXIT,
+    INIT,
+    check_packet,
+    create_ack_request,
+    create_start_request,
+    parse_ended_stage,
+    parse_locator,
+)
 from ackctl.engines.mysql.connection.wire import (
     HEADER_SIZE,
     OK_PACKET,
     PacketConnection,
     accept_login,
+    check_reply,
     encode_packet,
     log_in,
 )
@@ -50,11 +67,8 @@ UNKNOWN_FILE = PageFile(0, 0, 0, 0)
 """Stands for a file that the stream has not described."""
 
 _COM_QUERY, _COM_CLONE = b"\x03", b"\x20"
-_INIT, _EXECUTE, _ACK, _EXIT = b"\1", b"\4", b"\5", b"\6"
-_COMPLETE = b"\x63"
 _NETWORK_ERRORS = range(1158, 1162)
 """ER_NET_READ_ERROR to ER_NET_WRITE_INTERRUPTED, which a recipient reports when its stream ends early."""
-_DESCRIPTOR, _DATA = b"\2", b"\3"
 _MAX_PAYLOAD_SIZE = 2**24 - 1
 """A payload of this size continues in the next packet."""
 
@@ -81,9 +95,9 @@ class MysqlDonorConnection:
         self._last_commands: asyncio.Task[object] | None = None
 
     async def send_request(self, request: bytes) -> None:
-        if not request.startswith(_ACK):
+        if not request.startswith(ACK):
             self._data_connection.send_packet(request)
-        elif (reply := await self._run_shielded(self._ack_connection.run_command(request))) != _COMPLETE:
+        elif (reply := await self._run_shielded(self._ack_connection.run_command(request))) != COMPLETE:
             raise CloneStreamError(f"the donor refused an ACK: {reply[5:].decode(errors='replace')}")
 
     async def close(self) -> None:
@@ -110,7 +124,7 @@ class MysqlDonorConnection:
 
     async def _end_session(self) -> None:
         with contextlib.suppress(OSError, CloneStreamError):
-            await self._ack_connection.run_command(_EXIT)
+            await self._ack_connection.run_command(EXIT)
             await self._exit_clone()
             # This connection reaches the same server process, so the thread ID cannot have been reused.
             statement = b"KILL %d" % self._data_connection.thread_id
@@ -122,9 +136,9 @@ class MysqlDonorConnection:
 
     async def _exit_clone(self) -> None:
         with contextlib.suppress(OSError):
-            self._data_connection.send_packet(_EXIT)
+            self._data_connection.send_packet(EXIT)
             async with asyncio.timeout(EXIT_TIMEOUT):
-                await self.socket.read_exactly(len(encode_packet(_COMPLETE)))
+                await self.socket.read_exactly(len(encode_packet(COMPLETE)))
 
 
 class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
@@ -165,14 +179,34 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
             is_continuation = size == _MAX_PAYLOAD_SIZE
             size = int.from_bytes((yield HEADER_SIZE)[:3], "little")
             kind = b"" if is_continuation or not size else (yield 1)
-            if kind == _DESCRIPTOR:
+            if kind == DESCRIPTOR:
                 location = _parse_descriptor((yield size - 1), files)
-            elif kind == _DATA or is_continuation:
+            elif kind == DATA or is_continuation:
                 _, path, offset, page_file = location
                 yield StreamRange(size - len(kind), path, offset, page_file)
                 location = StreamRange(0, path, offset + size - len(kind), page_file)
             else:
                 yield StreamRange(size - len(kind))
+
+    def request_stream(self, port: RequestPort) -> StreamParser:
+        port.submit_request(create_start_request(INIT, EMPTY_LOCATOR))
+        locator, is_executing, size = b"", False, 0
+        while True:
+            is_continuation = size == _MAX_PAYLOAD_SIZE
+            size = int.from_bytes((yield HEADER_SIZE)[:3], "little")
+            kind = b"" if is_continuation or not size else (yield 1)
+            if kind in (b"", DATA):
+                yield StreamRange(size - len(kind))
+                continue
+            packet = check_packet(check_reply(kind + ((yield size - 1) if size > 1 else b"")))
+            locator = parse_locator(packet) or locator
+            if parse_ended_stage(packet) is not None:
+                port.submit_request(create_ack_request(locator, packet))
+            elif packet == COMPLETE and is_executing:
+                port.end_stream()
+            elif packet == COMPLETE:
+                is_executing = True
+                port.submit_request(EXECUTE)
 
     def create_block_splitter(self) -> SplitBlocks:
         return BlockSplitter().split_blocks
@@ -243,20 +277,20 @@ async def _serve_commands(
     """Return, once the connection is closed, whether the recipient had left the clone protocol."""
     command = b""
     with contextlib.suppress(OSError):
-        while (command := await connection.read_packet()) != _EXIT:
+        while (command := await connection.read_packet()) != EXIT:
             # The donor would abort the clone of every recipient.
-            if command.startswith(_ACK) and (code := int.from_bytes(command[1:5], "little")):
+            if command.startswith(ACK) and (code := int.from_bytes(command[1:5], "little")):
                 if code in _NETWORK_ERRORS:
                     raise CloneStreamError(get_end_cause())
                 raise CloneStreamError(f"the recipient cannot store the data: MySQL error {code}")
-            if not command.startswith((_INIT, _EXECUTE, _ACK)):
+            if not command.startswith((INIT, EXECUTE, ACK)):
                 raise CloneStreamError(f"the recipient sent the unexpected clone command {command[:1].hex()}")
             port.submit_request(command)
-            if command.startswith(_ACK):
-                connection.send_packet(_COMPLETE)
-        connection.send_packet(_COMPLETE)
+            if command.startswith(ACK):
+                connection.send_packet(COMPLETE)
+        connection.send_packet(COMPLETE)
         # COM_RESET_CONNECTION and COM_QUIT follow.
         await connection.read_packet()
         connection.send_reply(OK_PACKET)
         await connection.read_packet()
-    return command == _EXIT
+    return command == EXIT

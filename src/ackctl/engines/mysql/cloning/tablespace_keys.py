@@ -12,6 +12,21 @@ import struct
 from pathlib import Path
 
 from ackctl.engines.clone_stream import CloneEndpoint, CloneStreamError, DonorConnection
+from ackctl.engines.mysql.cloning.clone_requests import (
+    COMPLETE,
+    DATA,
+    DESCRIPTOR_VERSION,
+    EMPTY_LOCATOR,
+    EXECUTE,
+    INIT,
+    REINIT,
+    check_packet,
+    create_ack_request,
+    create_start_request,
+    parse_ended_stage,
+    parse_locator,
+    parse_state,
+)
 from ackctl.engines.mysql.cloning.clone_stream import FILE_STAGE, PAGE_STAGE, MysqlCloneEndpoint
 from ackctl.engines.mysql.connection.wire import PacketConnection
 from ackctl.engines.mysql.formats.key_record import TablespaceKey, decrypt_key_record, parse_clear_key_record
@@ -25,17 +40,6 @@ START_TIMEOUT = 10.0
 A new clone also evicts one that is reconnecting.
 """
 START_INTERVAL = 0.1
-
-_INIT, _REINIT, _EXECUTE, _ACK = 1, 3, 4, 5
-_LOCATORS, _DESCRIPTOR, _DATA, _COMPLETE, _ERROR = b"\1", b"\2", b"\3", b"\x63", b"\x64"
-_PROTOCOL_VERSION, _DESCRIPTOR_VERSION, _INNODB_TYPE = 0x102, 100, 12
-_DDL_SETTINGS = 0x80000000 | 300
-"""The flag that omits the backup lock, and the seconds for which the donor waits for a running DDL."""
-_EMPTY_LOCATOR = struct.pack(">III22x", _DESCRIPTOR_VERSION, 34, 1)
-_STATE_DESCRIPTOR = struct.Struct(">11xII4xI")
-"""InnoDB's descriptor type, the stage and its count of chunks. The last byte is 0 at the end of a stage."""
-_STATE_TYPE = 3
-_ACK_FLAG = b"\2"
 
 
 def disable_core_dumps() -> None:
@@ -52,45 +56,25 @@ class _CloneSession:
         self.locator = b""
         self._packets = PacketConnection(connection.socket)
 
-    async def start_clone(self, command: int, locator: bytes) -> None:
-        header = struct.pack("<BIIBI", command, _PROTOCOL_VERSION, _DDL_SETTINGS, _INNODB_TYPE, len(locator))
-        await self.connection.send_request(header + locator)
-        while (packet := await self.read_packet()) != _COMPLETE:
-            if packet.startswith(_LOCATORS):
-                self.locator = packet[10:]
-        await self.connection.send_request(bytes([_EXECUTE]))
+    async def start_clone(self, command: bytes, locator: bytes) -> None:
+        await self.connection.send_request(create_start_request(command, locator))
+        while (packet := await self.read_packet()) != COMPLETE:
+            self.locator = parse_locator(packet) or self.locator
+        await self.connection.send_request(EXECUTE)
 
     async def read_packet(self) -> bytes:
         """Acknowledge the end of each stage before the page stage."""
-        if (packet := await self._packets.read_packet()).startswith(_ERROR):
-            code, message = int.from_bytes(packet[1:5], "little"), packet[5:].decode(errors="replace")
-            raise CloneStreamError(f"the donor reported error {code}: {message}")
-        if _parse_ended_stage(packet) not in (None, PAGE_STAGE):
-            descriptor = packet[3:-1] + _ACK_FLAG
-            header = struct.pack("<BIBI", _ACK, 0, _INNODB_TYPE, len(self.locator))
-            await self.connection.send_request(
-                header + self.locator + struct.pack("<I", len(descriptor)) + descriptor
-            )
+        packet = check_packet(await self._packets.read_packet())
+        if parse_ended_stage(packet) not in (None, PAGE_STAGE):
+            await self.connection.send_request(create_ack_request(self.locator, packet))
         return packet
-
-
-def _parse_state(packet: bytes) -> tuple[int, int] | None:
-    """Return the stage and its count of chunks, if `packet` begins or ends a stage."""
-    if not packet.startswith(_DESCRIPTOR) or len(packet) < _STATE_DESCRIPTOR.size:
-        return None
-    kind, stage, chunk_count = _STATE_DESCRIPTOR.unpack_from(packet)
-    return (stage, chunk_count) if kind == _STATE_TYPE else None
-
-
-def _parse_ended_stage(packet: bytes) -> int | None:
-    return state[0] if (state := _parse_state(packet)) and packet[-1] == 0 else None
 
 
 def _create_resume_locator(locator: bytes, chunk_count: int) -> bytes:
     """Append the file stage, one task, no partial chunk, and a bitmap in which every chunk is received."""
     words = [2 ** min(32, chunk_count - first) - 1 for first in range(0, chunk_count, 32)]
     progress = struct.pack(f">BBII{len(words)}I", FILE_STAGE, 1, 0, len(words), *words)
-    return struct.pack(">II", _DESCRIPTOR_VERSION, 32 + len(progress)) + locator[8:32] + progress
+    return struct.pack(">II", DESCRIPTOR_VERSION, 32 + len(progress)) + locator[8:32] + progress
 
 
 async def _attempt_fetch(endpoint: CloneEndpoint, address: str) -> dict[int, TablespaceKey]:
@@ -103,16 +87,16 @@ async def _attempt_fetch(endpoint: CloneEndpoint, address: str) -> dict[int, Tab
             cleanup.callback(connection.socket.close)
             return _CloneSession(connection)
 
-        await (first := await open_session()).start_clone(_INIT, _EMPTY_LOCATOR)
+        await (first := await open_session()).start_clone(INIT, EMPTY_LOCATOR)
         second = await open_session()
-        while not (state := _parse_state(packet := await first.read_packet())) or state[0] != FILE_STAGE:
-            if packet == _COMPLETE:
+        while not (state := parse_state(packet := await first.read_packet())) or state[0] != FILE_STAGE:
+            if packet == COMPLETE:
                 raise CloneStreamError(f"the clone from {address} has no file stage")
         first.connection.socket.close()
-        await second.start_clone(_REINIT, _create_resume_locator(first.locator, state[1]))
+        await second.start_clone(REINIT, _create_resume_locator(first.locator, state[1]))
         # The redo stage would block XA until the server has copied all redo since its checkpoint.
-        while _parse_ended_stage(packet := await second.read_packet()) != PAGE_STAGE:
-            if packet.startswith(_DATA) and not any(packet[5:9]):
+        while parse_ended_stage(packet := await second.read_packet()) != PAGE_STAGE:
+            if packet.startswith(DATA) and not any(packet[5:9]):
                 tablespace = Tablespace.from_first_page(page := packet[1:])
                 if key := parse_clear_key_record(tablespace.get_key_record(page)):
                     keys[tablespace.space_id] = key

@@ -27,6 +27,7 @@ from ackctl.engines.log_volumes import load_layout
 from ackctl.engines.mysql.configuration import temporary_tablespaces
 from ackctl.engines.mysql.configuration.imported import load_imported_server
 from ackctl.engines.mysql.configuration.keyring import get_linked_options
+from ackctl.engines.mysql.configuration.restored_accounts import format_password_resets
 from ackctl.engines.mysql.configuration.script_variables import format_assignments
 from ackctl.engines.mysql.connection.credentials import (
     ADMIN_USER,
@@ -357,7 +358,8 @@ def prepare_start(context: InstanceContext, *, is_empty_recipient: bool) -> None
     """Prepare a fenced start by the agent. No server may be running."""
     options = temporary_tablespaces.prepare_directory(context, get_server_options(context))
     options |= _EMPTY_RECIPIENT_OPTIONS if is_empty_recipient else {}
-    _write_server_files(context, _FENCING_SCRIPT, {**options, **_get_fixed_options(context)})
+    script = format_password_resets(context) + _FENCING_SCRIPT
+    _write_server_files(context, script, {**options, **_get_fixed_options(context)})
 
 
 def write_unfenced_option_files(context: InstanceContext, script: str, options: Mapping[str, object]) -> None:

@@ -12,12 +12,17 @@ _HASH_PATTERN = re.compile(
 _ALPHABET = b"./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
 
 
-@functools.lru_cache(maxsize=1024)
 def format_identification(password: str) -> str:
     """Return the clause that sets `password`. It has only the hash, which no password policy can refuse."""
+    return f"IDENTIFIED WITH caching_sha2_password AS '{create_hash(password)}'"
+
+
+@functools.lru_cache(maxsize=1024)
+def create_hash(password: str) -> str:
+    """Return an authentication string of caching_sha2_password."""
     salt = secrets.token_hex(10)
     digest = _encode_digest(_compute_digest(password.encode(), salt.encode(), 5000)).decode()
-    return f"IDENTIFIED WITH caching_sha2_password AS '$A$005${salt}{digest}'"
+    return f"$A$005${salt}{digest}"
 
 
 def matches_hash(password: str, authentication_string: bytes) -> bool:

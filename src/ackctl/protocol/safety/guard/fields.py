@@ -70,6 +70,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "orphans": COMMAND | ORPHAN | REBUILD,
         "is_imported": REBUILD,
         "verification": STEP | COMMAND,  # Policy
+        "backups": STEP | COMMAND,  # Policy
+        "restore": REBUILD,
         "verification_error": STEP,  # Policy
         "verification_due_at": STEP,  # Policy
         "is_verification_waived": STEP | COMMAND,  # Rule 20
@@ -151,6 +153,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "preparation": STEP,  # Policy
         "withholds_key_rotation": STEP,  # Policy
         "backup": STEP,  # Policy
+        "backup_order": STEP,  # Policy
         "is_held": STEP,  # Policy
         "is_hold_strict": STEP,  # Policy
         "pacing_override": STEP,  # Policy

@@ -1,0 +1,28 @@
+"""The status of a cluster's base backups."""
+
+from ackctl.api.types import BackupStatus
+from ackctl.protocol.backup import BackupProgress
+from ackctl.protocol.planner.backup import get_backup_report, get_next_start
+from ackctl.protocol.view import ClusterView
+
+
+def create_backup_status(view: ClusterView) -> BackupStatus | None:
+    record, schedule = view.record, view.record.backup_schedule
+    if not record.spec.backup:
+        return None
+    instance = next((item for item in view.instances if item.configuration.backup_order), None)
+    observation = view.observations[instance.name] if instance and get_backup_report(view, instance) else None
+    progress = (observation and observation.backup_progress) or BackupProgress(0, 0)
+    last = schedule.last if schedule.last and schedule.last.url == record.spec.backup.url else None
+    return BackupStatus(
+        last_backup_id=last.backup_id if last else None,
+        last_finished_at=last.finished_at if last else None,
+        next_start_at=None if instance else get_next_start(record)[0] or None,
+        is_requested=schedule.is_requested,
+        instance=instance.name if instance else None,
+        copied_bytes=progress.copied_bytes,
+        stored_bytes=progress.stored_bytes,
+        total_bytes=max(observation.data_size, progress.copied_bytes) if observation else 0,
+        failure_count=schedule.failure_count,
+        error=progress.blocker or schedule.error,
+    )

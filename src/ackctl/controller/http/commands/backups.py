@@ -1,0 +1,97 @@
+"""The handlers of `backup` and `restore`."""
+
+import asyncio
+import secrets
+
+from msgspec.structs import replace
+
+from ackctl.api import types as api
+from ackctl.backup.catalog import plan_restore
+from ackctl.backup.errors import BackupError
+from ackctl.backup.repository import Repository
+from ackctl.backup.sources import find_repository
+from ackctl.config.validation import ValidationError, check_backup_url, validate_cluster
+from ackctl.controller.agents.client import INVENTORY_TIMEOUT
+from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits, create_command_event
+from ackctl.controller.http.errors import RequestError
+from ackctl.controller.http.idempotency import Edit
+from ackctl.controller.http.selection import create_not_found_error
+from ackctl.controller.state.schema import NewEvent, StoredCluster
+from ackctl.protocol.archive import format_time
+from ackctl.protocol.backup import RestoreOrder
+from ackctl.protocol.commands import CommandError
+from ackctl.protocol.record import ClusterRecord, Recovering
+from ackctl.protocol.recovery.modes import declare_new_cluster
+
+
+async def handle_backup(context: CommandContext, request: api.BackupRequest) -> list[Edit]:
+    def request_backup(record: ClusterRecord) -> ClusterRecord:
+        if not record.spec.backup:
+            if record.name not in request.clusters:
+                return record
+            raise CommandError(f"{record.name}: it has no backup.url; declare one in the fleet file")
+        if record.decommission:
+            raise CommandError(f"{record.name}: it is being deleted or released")
+        schedule = record.backup_schedule
+        return replace(
+            record, backups=replace(schedule, request_number=schedule.request_number + 1, failure_count=0)
+        )
+
+    return create_cluster_edits(context.cache, "backup", request, request_backup)
+
+
+async def _open_source(context: CommandContext, source: str) -> Repository:
+    """`source` is the name of a stored cluster, which may be deleted, or a URL."""
+    if "://" in source:
+        if problems := list(check_backup_url("source", source)):
+            raise ValidationError(*problems)
+        if context.is_read_only:
+            raise RequestError("forbidden", "a restore from a URL requires role=operator, also for a dry run")
+        return await find_repository(context.backup_access, source)
+    if (cluster := context.cache.clusters.values.get(source)) is None:
+        raise create_not_found_error("cluster", source, context.cache.clusters.values)
+    if not (spec := cluster.record.spec.backup):
+        raise ValidationError(f"{source}: it has no backup.url; name the URL of its backups instead")
+    open_repository = context.backup_access.open_repository
+    return await asyncio.to_thread(open_repository, spec.url, source, cluster.record.cluster_id)
+
+
+async def handle_restore(context: CommandContext, request: api.RestoreRequest) -> list[Edit]:
+    cache, name = context.cache, request.cluster
+    if request.to_time is not None and request.before_gtid is not None:
+        raise ValidationError("a restore takes to_time or before_gtid, but not both")
+    try:
+        repository = await _open_source(context, request.source)
+        manifest, plan = await plan_restore(repository, request.to_time, request.before_gtid)
+    except BackupError as error:
+        raise RequestError("invalid", f"cannot restore {request.source}: {error}") from error
+    validate_cluster(name, manifest.spec)
+    order = RestoreOrder(
+        url=repository.store.url,
+        cluster=repository.cluster_name,
+        cluster_id=repository.cluster_id,
+        plan=plan,
+        data_size=manifest.data_size,
+    )
+    inventory = await context.agents.read_inventory(cache.hosts.values, INVENTORY_TIMEOUT)
+    inventory.compare_with_store(cache.clusters.values)
+
+    def declare_cluster() -> tuple[StoredCluster, NewEvent]:
+        stored, found = cache.clusters.values.get(name), inventory.get_inventory(name)
+        record = declare_new_cluster(
+            name, manifest.spec, secrets.token_hex(32), found, stored.record if stored else None
+        )
+        if cache.get_existing_cluster(name) or isinstance(record.mode, Recovering):
+            raise CommandError(
+                f"{name}: the cluster exists, and a restore overwrites none; choose a new name"
+            )
+        arguments: dict[str, object] = {"source": repository.url, "backup_id": plan.backup_id}
+        if plan.before_gtid:
+            arguments["before_gtid"] = plan.before_gtid
+        elif plan.to_time is not None:
+            arguments["to_time"] = format_time(plan.to_time)
+        return StoredCluster(record=replace(record, restore=order)), create_command_event(
+            "restore", record, arguments
+        )
+
+    return [Edit("cluster", name, declare_cluster)]
