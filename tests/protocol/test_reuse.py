@@ -143,12 +143,13 @@ def test_repair_reuses_a_copy():
 
 
 @pytest.mark.parametrize("cause", [*ReplacementCause, *DefectKind])
-def test_replaced_copy_returns_only_after_a_drain(cause):
+def test_replaced_copy_returns_only_after_a_drain_or_a_rebalance(cause):
     cluster = create_shrunk_cluster()
     changes = {"defect": Defect(cause)} if isinstance(cause, DefectKind) else {"detected_cause": cause}
     cluster.record = record_updates.update_instance(cluster.record, "db-3", **changes)
     cluster.declare(replicas=2)
-    assert ("reuse_instance" in get_kinds(cluster.run_for(5))) == (cause is ReplacementCause.DRAINED)
+    is_intact = cause in (ReplacementCause.DRAINED, ReplacementCause.REBALANCED)
+    assert ("reuse_instance" in get_kinds(cluster.run_for(5))) == is_intact
 
 
 def test_copy_that_was_replaced_on_request_does_not_return():

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 MAX_IMMEDIATE_CLUSTERS = 10
 """With empty `RolloutOptions`, a change of more clusters becomes a rollout, unless it only adds capacity."""
 
-RolloutCommand = Literal["resize", "apply", "drain"]
+RolloutCommand = Literal["resize", "apply", "drain", "rebalance"]
 RolloutPhase = Literal["scheduled", "changing", "holding", "reverting", "completed", "cancelled"]
 RolloutStateName = Literal[RolloutPhase, "paused", "halted"]
 EntryState = Literal["pending", "changing", "done", "ignored", "skipped"]

@@ -228,6 +228,16 @@ def replace_instance(cluster: str, **arguments: Any) -> None:
     submit_change(types.REPLACE, clusters=(cluster,), **arguments)
 
 
+@click.command("rebalance")
+@options.selection_options
+@click.option("--primaries-only", is_flag=True, help="Only switch over, and clone nothing.")
+@add_rollout_options
+@change_options
+def rebalance_clusters(**arguments: Any) -> None:
+    """Spread replicas and primaries over the zones, as a rollout. The default is every cluster."""
+    submit_change(types.REBALANCE, **arguments)
+
+
 @click.command("switchover")
 @options.cluster_argument
 @click.option(

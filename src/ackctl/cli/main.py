@@ -24,6 +24,7 @@ _SECTIONS = {
         "apply": "changes.apply_fleet",
         "resize": "changes.resize_clusters",
         "replace": "changes.replace_instance",
+        "rebalance": "changes.rebalance_clusters",
         "verify": "verify.verify_clusters",
         "throttle": "throttle.throttle_clusters",
         "backup": "backup.back_up_clusters",

@@ -1,4 +1,4 @@
-"""The options that make `resize`, `apply` or `drain` a rollout."""
+"""The options that make `resize`, `apply`, `drain` or `rebalance` a rollout."""
 
 import functools
 from collections.abc import Callable

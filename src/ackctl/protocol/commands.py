@@ -11,6 +11,7 @@ from ackctl.protocol.record import (
     ClusterRecord,
     Failover,
     InstanceRecord,
+    Rebalance,
     Recovering,
     RequestedRemoval,
     RequestedReplacement,
@@ -218,6 +219,27 @@ def withdraw_drain(record: ClusterRecord, hosts: Collection[str]) -> ClusterReco
     return record if updated is record else start_generation(updated, record.spec)
 
 
+def has_rebalance(record: ClusterRecord, request: Rebalance) -> bool:
+    return record.rebalance is not UNSET and record.rebalance.requested_at == request.requested_at
+
+
+def request_rebalance(record: ClusterRecord, request: Rebalance) -> ClusterRecord:
+    if has_rebalance(record, request):
+        return record
+    _require_primary(record)
+    record = start_generation(record, record.spec)
+    return replace(record, rebalance=replace(request, generation=record.generation))
+
+
+def request_primary_drain(record: ClusterRecord) -> ClusterRecord:
+    """Ask for a switchover to an uncordoned host, if the primary's host is cordoned."""
+    if record.has_primary_drain:
+        return record
+    _require_primary(record)
+    record = start_generation(record, record.spec)
+    return replace(record, primary_drain_generation=record.generation)
+
+
 def cancel_resize(record: ClusterRecord) -> ClusterRecord:
     """Declare the previous spec again, and withdraw the requested replacements that are not finished."""
     if record.previous_spec is None or record.completed_generation == record.generation:
@@ -232,6 +254,8 @@ def cancel_resize(record: ClusterRecord) -> ClusterRecord:
             record = record_updates.update_instance(record, name, request=None)
     if record.switchover and record.switchover.gated_at is None:
         record = replace(record, switchover=None)
+    rebalance = replace(record.rebalance, generation=0) if record.rebalance else UNSET
+    record = replace(record, rebalance=rebalance, primary_drain_generation=UNSET)
     return replace(start_generation(record, previous_spec), previous_spec=None)
 
 

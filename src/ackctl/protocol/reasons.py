@@ -503,6 +503,12 @@ class NoSwitchoverTarget(Reason, frozen=True):
     message_template = "the switchover waits for a healthy, caught-up target and a full quorum"
 
 
+class NoUncordonedReplica(Reason, frozen=True):
+    message_template = "the primary must leave {host}, but no replica is on an uncordoned host"
+    action_template = "add or replace a replica, or run `ackctl uncordon {host}`"
+    host: str
+
+
 class TargetLacksLog(Reason, frozen=True):
     message_template = "{target} has no log of transactions that {instances} still need"
     action_template = "switch over when they have caught up, or to another replica"

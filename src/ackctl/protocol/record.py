@@ -45,12 +45,15 @@ class ReplacementCause(StrEnum):
 
     REQUESTED = "requested"
     DRAINED = "drained"
+    REBALANCED = "rebalanced"
     LOST = "lost"
     """It has been unhealthy, or in a crash loop, for too long."""
     PROVISIONING_FAILED = "provisioning_failed"
 
 
-VOLUNTARY_CAUSES = frozenset({ReplacementCause.REQUESTED, ReplacementCause.DRAINED})
+VOLUNTARY_CAUSES = frozenset(
+    {ReplacementCause.REQUESTED, ReplacementCause.DRAINED, ReplacementCause.REBALANCED}
+)
 
 CRASH_LOOP_RESTART_COUNT = 5
 """The most entries of `restart_times`. Fewer restarts without a catch-up are no crash loop."""
@@ -240,8 +243,12 @@ class InstanceRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, forb
 
     @property
     def reuse_obstacle(self) -> ReplacementCause | DefectKind | None:
-        """A shrink or a drain implies nothing about the data. Every other cause of a removal can."""
-        if self.defect or self.detected_cause not in (None, ReplacementCause.DRAINED):
+        """A shrink or a move implies nothing about the data. Every other cause of a removal can."""
+        if self.defect or self.detected_cause not in (
+            None,
+            ReplacementCause.DRAINED,
+            ReplacementCause.REBALANCED,
+        ):
             return self.defect_kind or self.detected_cause
         return ReplacementCause.REQUESTED if isinstance(self.request, RequestedReplacement) else None
 
@@ -277,6 +284,18 @@ class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     gated_at: float | None = None
     is_automatic: bool = False
     """The planner has started it, for a replacement or a restart."""
+
+
+class Rebalance(Struct, frozen=True, kw_only=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
+    requested_at: float
+    """It identifies the request, so that a rollout declares it only once."""
+    moves_replicas: bool = False
+    primary_zone: str | None = None
+    """None leaves the primary where it is."""
+    primary_host: str | None = None
+    """None is any host of `primary_zone`."""
+    generation: int = 0
+    """The request ends when this generation is complete."""
 
 
 class RestartPhase(StrEnum):
@@ -429,6 +448,9 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     waits_skipped_at: float | None = None
     """An operator has ended the waits for clients that began before this time."""
     throttle: Throttle | UnsetType = UNSET
+    rebalance: Rebalance | UnsetType = UNSET
+    primary_drain_generation: int | UnsetType = UNSET
+    """Until this generation is complete, the primary's role leaves a cordoned host."""
     restart: Restart | None = None
     account_secrets: AccountSecrets | UnsetType = UNSET
     decommission: Decommission | None = None
@@ -477,6 +499,15 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             and self.disposition is Disposition.DELETION
             and not (self.instances or self.orphans)
         )
+
+    @property
+    def pending_rebalance(self) -> Rebalance | None:
+        request = self.rebalance
+        return request if request and request.generation > self.completed_generation else None
+
+    @property
+    def has_primary_drain(self) -> bool:
+        return (self.primary_drain_generation or 0) > self.completed_generation
 
     def is_restarting(self, name: str) -> bool:
         return self.restart is not None and self.restart.is_current(name)

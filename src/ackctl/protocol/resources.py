@@ -43,6 +43,8 @@ class Resources(Protocol):
 
     def is_draining(self, host: str) -> bool: ...
 
+    def is_cordoned(self, host: str) -> bool: ...
+
     def get_unchecked_hosts(self) -> set[str]:
         """Return the registered hosts whose instances have never been compared with the records."""
 

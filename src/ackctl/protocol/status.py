@@ -12,7 +12,7 @@ from ackctl.protocol.lifecycle_reasons import Decommissioned, ServersUnguarded
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.reasons import Blocked, Converged, ReplicaLagging, Wait, XaTransactionsUnresolved
-from ackctl.protocol.record import ClusterRecord, InstanceRecord, ReplacementCause
+from ackctl.protocol.record import VOLUNTARY_CAUSES, ClusterRecord, InstanceRecord
 from ackctl.protocol.verification_reasons import VerifyingSuspectTables
 from ackctl.protocol.view import ClusterView
 
@@ -57,7 +57,7 @@ def _is_degraded(view: ClusterView) -> bool:
         return True
     # An added replica or a successor is disconnected until it attaches, which is no degradation.
     is_resizing = record.completed_generation < record.generation or any(
-        instance.replacement_cause in (ReplacementCause.REQUESTED, ReplacementCause.DRAINED)
+        instance.replacement_cause in VOLUNTARY_CAUSES
         for instance in record.instances.values()
         if not instance.is_removed
     )

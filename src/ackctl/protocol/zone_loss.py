@@ -1,15 +1,9 @@
 """Whether a cluster would take writes after the loss of any one zone, without an operator or a clone."""
 
-from ackctl.config.spec import ClusterSpec
 from ackctl.protocol.eligibility import may_ack, may_promote
 from ackctl.protocol.planner.candidates import meets_floor
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.view import ClusterView
-
-
-def get_max_zone_size(spec: ClusterSpec) -> int:
-    """Return the most members in one zone whose loss leaves a primary and `ack_floor` replicas."""
-    return spec.replicas - spec.ack_floor
 
 
 def list_critical_zones(view: ClusterView) -> list[str] | None:

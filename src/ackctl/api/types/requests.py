@@ -108,18 +108,26 @@ class HostsRequest(Change, frozen=True, kw_only=True):
     hosts: Names
 
 
-class CordonRequest(HostsRequest, frozen=True, kw_only=True):
+class HostSelection(HostsRequest, frozen=True, kw_only=True):
+    hosts: Annotated[Names, Meta(description="Either `hosts` or `zones` is required.")] = ()
+    zones: Annotated[Labels, Meta(description="Adds every host that is registered in these zones.")] = ()
+    dry_run: bool = False
+
+
+class CordonRequest(HostSelection, frozen=True, kw_only=True):
     """The hosts keep their instances and get no new one."""
 
 
-class UncordonRequest(HostsRequest, frozen=True, kw_only=True):
+class UncordonRequest(HostSelection, frozen=True, kw_only=True):
     """The hosts accept instances again."""
 
 
-class DrainRequest(HostsRequest, frozen=True, kw_only=True):
+class DrainRequest(HostSelection, frozen=True, kw_only=True):
     """The hosts are cordoned, and their instances are replaced."""
 
-    dry_run: bool = False
+    primaries_only: Annotated[
+        bool, Meta(description="Their primaries switch over instead, and no instance is replaced.")
+    ] = False
     rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
 
 
@@ -178,6 +186,13 @@ class ReplaceRequest(ClusterChange, frozen=True, kw_only=True):
         Name | None,
         Meta(description="The default is neither `instance` nor a clone of it, while another copy exists."),
     ] = None
+
+
+class RebalanceRequest(ClusterChange, frozen=True, kw_only=True):
+    """Spread replicas and primaries over the zones. Without `clusters` and `labels`, it selects all."""
+
+    primaries_only: Annotated[bool, Meta(description="Only switch over, and clone nothing.")] = False
+    rollout: Annotated[RolloutOptions | None, Meta(description="None changes every cluster at once.")] = None
 
 
 class VerifyRequest(ClusterChange, frozen=True, kw_only=True):

@@ -354,6 +354,7 @@ class HostStatus(Struct, frozen=True, kw_only=True):
         Meta(description="The instances that are not removed. A drain is complete when there is none."),
     ]
     clusters: tuple[str, ...]
+    primaries: Annotated[tuple[str, ...], Meta(description="The clusters whose primary is here.")] = ()
     retained_copies: tuple[str, ...] = ()
     disk: Annotated[HostDiskStatus | None, Meta(description="None while the host is unreachable.")] = None
 

@@ -23,6 +23,7 @@ from ackctl.api.types.requests import (
     HoldRequest,
     PauseRequest,
     PauseRolloutRequest,
+    RebalanceRequest,
     ReleaseRequest,
     ReplaceRequest,
     Request,
@@ -77,6 +78,7 @@ FLEET = Route("GET", "/v1/fleet", Request, FleetResponse, "Get hosts, controller
 APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts, clusters and limits")
 RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
+REBALANCE = Route("POST", "/v1/rebalance", RebalanceRequest, ChangeResponse, "Spread copies and primaries")
 VERIFY = Route("POST", "/v1/verify", VerifyRequest, ChangeResponse, "Compare the rows of the copies")
 THROTTLE = Route("POST", "/v1/throttle", ThrottleRequest, ChangeResponse, "Change the pacing of clones")
 BACKUP = Route("POST", "/v1/backup", BackupRequest, ChangeResponse, "Take a backup")
@@ -120,6 +122,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     APPLY,
     RESIZE,
     REPLACE,
+    REBALANCE,
     VERIFY,
     THROTTLE,
     BACKUP,

@@ -354,6 +354,9 @@ class FleetResources:
     def is_draining(self, host: str) -> bool:
         return host in self.hosts and self.hosts[host].is_draining
 
+    def is_cordoned(self, host: str) -> bool:
+        return host in self.hosts and self.hosts[host].is_cordoned
+
     def get_unchecked_hosts(self) -> set[str]:
         return self.unchecked_hosts
 
@@ -492,6 +495,7 @@ class RecordingResources:
         self.has_requested_host = False
         self.was_host_refused = False
         self.is_draining = resources.is_draining
+        self.is_cordoned = resources.is_cordoned
         self.is_host_registered = resources.is_host_registered
         self.get_unchecked_hosts = resources.get_unchecked_hosts
         self.get_rebuild_hold = resources.get_rebuild_hold

@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from ackctl.protocol.planner.sizing import get_max_zone_size
 from ackctl.protocol.record import ClusterRecord
-from ackctl.protocol.zone_loss import get_max_zone_size
 
 
 class ZoneRank(NamedTuple):

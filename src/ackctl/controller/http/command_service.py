@@ -20,7 +20,7 @@ from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit, IdempotentRequest
 from ackctl.controller.http.queries import QueryService
-from ackctl.controller.http.selection import create_not_found_error
+from ackctl.controller.http.selection import create_not_found_error, select_hosts
 from ackctl.controller.http.server_import import ServerImport
 from ackctl.controller.preview import preview_in_subprocess
 from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_op_edit, list_drained_clusters
@@ -36,7 +36,7 @@ def _is_dry_run(request: api.Change) -> bool:
     dry_run_types = (
         api.ApplyRequest,
         api.ClusterChange,
-        api.DrainRequest,
+        api.HostSelection,
         api.ResumeReaderRequest,
         api.RestoreRequest,
     )
@@ -72,9 +72,16 @@ class ChangeService:
     ) -> api.ChangeResponse:
         async with self._read_only_lock if is_read_only else contextlib.nullcontext():
             await self._cache.catch_up(STORE_TIMEOUT)
+            if isinstance(request, api.HostSelection):
+                request = replace(request, hosts=select_hosts(self._cache.hosts.values, request))
             submission = RolloutSubmission(self._cache, request, actor)
             context = CommandContext(
-                self._cache, self._agents, submission.deferral, is_read_only, self._backup_access
+                self._cache,
+                self._agents,
+                submission.deferral,
+                is_read_only,
+                self._backup_access,
+                self._resources,
             )
             response = await self._submit_change(route, request, actor, submission, context)
         return replace(response, warnings=(*response.warnings, *context.warnings))
@@ -106,7 +113,7 @@ class ChangeService:
         if submission.needs_estimate(is_dry_run):
             await submission.schedule_rollout(self._queries, self._predict_resources(edits))
         if is_dry_run:
-            if isinstance(request, api.DrainRequest):
+            if isinstance(request, api.DrainRequest) and not request.primaries_only:
                 names = list_drained_clusters(self._cache, request.hosts)
                 edits += (create_no_op_edit(self._cache, name) for name in names)
             return submission.complete_response(await self._preview_edits(transaction, edits))

@@ -93,6 +93,7 @@ _HOST_GAUGES: dict[str, tuple[str, Callable[[api.HostStatus], float]]] = {
     "reachable": ("1 if this controller hears from the host's agent", lambda host: host.is_reachable),
     "cordoned": ("1 if the host gets no new instance", lambda host: host.is_cordoned),
     "members": ("Instances that are not removed", lambda host: len(host.instances)),
+    "primaries": ("Clusters whose primary is on the host", lambda host: len(host.primaries)),
     "slots": ("Declared slots", lambda host: host.slots),
     "used_slots": ("Slots that instances hold", lambda host: host.used_slots),
 }

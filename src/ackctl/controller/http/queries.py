@@ -179,7 +179,10 @@ class QueryService:
         resources, clusters = self._supervisor.resources, self._cache.clusters.values
         instances_by_host: defaultdict[str, dict[str, str]] = defaultdict(dict)
         retained_by_host: defaultdict[str, list[str]] = defaultdict(list)
+        primaries_by_host: defaultdict[str, list[str]] = defaultdict(list)
         for cluster_name, cluster in clusters.items():
+            if (primary := cluster.record.primary_instance) and not cluster.record.decommission:
+                primaries_by_host[primary.placement.host].append(cluster_name)
             for name, instance in cluster.record.instances.items():
                 if not (instance.is_removed or is_stopped_for_deletion(cluster.record)):
                     instances_by_host[instance.placement.host][name] = cluster_name
@@ -212,6 +215,7 @@ class QueryService:
                     is_reachable=bool(self._supervisor.streams[name].is_reachable),
                     is_connecting=self._supervisor.streams[name].is_reachable is None,
                     instances=tuple(sorted(instances_by_host[name])),
+                    primaries=tuple(sorted(primaries_by_host[name])),
                     retained_copies=tuple(sorted(retained_by_host[name])),
                     disk=create_host_disk_status(resources, name),
                     clusters=tuple(sorted(set(instances_by_host[name].values()))),

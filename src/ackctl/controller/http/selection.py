@@ -1,11 +1,12 @@
-"""Selection of clusters by name, pattern and label."""
+"""Selection of clusters by name, pattern and label, and of hosts by name and zone."""
 
 import difflib
 import fnmatch
 from collections.abc import Collection, Mapping, Sequence
 
+from ackctl.api.types import HostSelection
 from ackctl.controller.http.errors import RequestError
-from ackctl.controller.state.schema import StoredCluster
+from ackctl.controller.state.schema import StoredCluster, StoredHost
 
 MAX_PATTERN_COUNT = 100
 """Each pattern is compiled and matched against every cluster on the event loop that also runs failovers."""
@@ -21,6 +22,18 @@ def require_known_hosts(names: Collection[str], known_names: Collection[str]) ->
     for name in names:
         if name not in known_names:
             raise create_not_found_error("host", name, known_names)
+
+
+def select_hosts(hosts: Mapping[str, StoredHost], selection: HostSelection) -> tuple[str, ...]:
+    """Return the named hosts, which may be unknown, and then the others in the named zones."""
+    if not (selection.hosts or selection.zones):
+        raise RequestError("invalid", "the request needs hosts or zones")
+    known_zones = {host.spec.zone for host in hosts.values()}
+    for zone in selection.zones:
+        if zone not in known_zones:
+            raise create_not_found_error("zone", zone, known_zones)
+    names = (name for name, host in hosts.items() if host.spec.zone in selection.zones)
+    return (*selection.hosts, *sorted(set(names) - set(selection.hosts)))
 
 
 def select_clusters(

@@ -9,7 +9,7 @@ from ackctl.config.validation import ValidationError, validate_cluster
 from ackctl.controller.rollouts.state import Change, HostDrain, SpecChange, SpecValues
 from ackctl.protocol import commands
 from ackctl.protocol.lifecycle_commands import is_stopped_for_deletion
-from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.record import ClusterRecord, InstanceRecord, Rebalance
 
 
 def read_values(spec: ClusterSpec, fields: Iterable[str] = ClusterSpec.__struct_fields__) -> SpecValues:
@@ -30,6 +30,9 @@ def compare_specs(before: ClusterSpec, after: ClusterSpec) -> SpecChange:
 
 def list_drained_instances(record: ClusterRecord, drain: HostDrain) -> list[InstanceRecord]:
     """The stopped instances of a deleted cluster stay on their hosts, like retained copies."""
+    if drain.primaries_only:
+        primary = record.primary_instance if record.is_managed and not record.decommission else None
+        return [primary] if primary and primary.placement.host in drain.hosts else []
     return [
         instance
         for instance in (() if is_stopped_for_deletion(record) else record.instances.values())
@@ -39,6 +42,10 @@ def list_drained_instances(record: ClusterRecord, drain: HostDrain) -> list[Inst
 
 def apply_change(record: ClusterRecord, change: Change) -> ClusterRecord:
     """Raise `ValidationError` if `change` no longer fits the spec of `record`."""
+    if isinstance(change, Rebalance):
+        return commands.request_rebalance(record, change)
+    if isinstance(change, HostDrain) and change.primaries_only:
+        return commands.request_primary_drain(record) if list_drained_instances(record, change) else record
     if isinstance(change, HostDrain):
         for instance in list_drained_instances(record, change):
             if not (instance.replacement_cause or instance.is_leaving):
@@ -58,14 +65,19 @@ def apply_change(record: ClusterRecord, change: Change) -> ClusterRecord:
 def is_change_complete(record: ClusterRecord, change: Change) -> bool:
     if record.completed_generation < record.generation:
         return False
+    if isinstance(change, Rebalance):
+        return commands.has_rebalance(record, change)
     if isinstance(change, HostDrain):
         return not list_drained_instances(record, change)
     return read_values(record.spec, change.after) == change.after
 
 
 def describe_change(change: Change) -> str:
+    if isinstance(change, Rebalance):
+        move = f"primary to {change.primary_host or f'zone {change.primary_zone}'}"
+        return " and ".join(["replicas"] * change.moves_replicas + [move] * bool(change.primary_zone))
     if isinstance(change, HostDrain):
-        return ", ".join(change.hosts)
+        return ("the primaries of " if change.primaries_only else "") + ", ".join(change.hosts)
     return ", ".join(
         f"{field} {change.before[field]}->{value}" if isinstance(value, int | float) else field
         for field, value in change.after.items()

@@ -15,7 +15,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.controller.http.fingerprint import compute_fingerprint
 from ackctl.controller.rollouts.state import Change, HostDrain, Rollout, RolloutEntry, SpecChange
 
-RolloutRequest = api.ResizeRequest | api.ApplyRequest | api.DrainRequest
+RolloutRequest = api.ResizeRequest | api.ApplyRequest | api.DrainRequest | api.RebalanceRequest
 
 DEFAULT_CANARY_DURATION = 30.0
 DEFAULT_CONCURRENT_SHARE = 0.1
@@ -30,6 +30,8 @@ ENTRY_GROWTH = 100
 def get_command(request: RolloutRequest) -> RolloutCommand:
     if isinstance(request, api.DrainRequest):
         return "drain"
+    if isinstance(request, api.RebalanceRequest):
+        return "rebalance"
     return "resize" if isinstance(request, api.ResizeRequest) else "apply"
 
 
@@ -41,6 +43,12 @@ def derive_rollout_name(request: RolloutRequest) -> str:
 
 def _get_increase(change: SpecChange, field: str) -> int:
     return int(change.after.get(field, 0) - change.before.get(field, 0))
+
+
+def _needs_clone(change: Change) -> bool:
+    if isinstance(change, SpecChange):
+        return _get_increase(change, "replicas") > 0
+    return not change.primaries_only if isinstance(change, HostDrain) else change.moves_replicas
 
 
 def is_additive(change: Change) -> bool:
@@ -73,8 +81,8 @@ def validate_options(request: RolloutRequest, options: RolloutOptions, now: floa
         )
     if options.canary_count is not None and options.canary_count < len(set(options.canary_clusters)):
         raise ValidationError(f"canary_count={options.canary_count} is below the number of canary_clusters")
-    if options.revert_at and isinstance(request, api.DrainRequest):
-        raise ValidationError("a drain has no revert; omit revert_at")
+    if options.revert_at and isinstance(request, api.DrainRequest | api.RebalanceRequest):
+        raise ValidationError(f"a {get_command(request)} has no revert; omit revert_at")
     if isinstance(request, api.ResizeRequest) and request.remove:
         raise ValidationError("remove names the instances of one cluster, so it takes no rollout option")
 
@@ -90,7 +98,7 @@ def create_rollout(
     distinct_changes = {keys[name]: change for name, change in changes.items()}
     indexes = {key: index for index, key in enumerate(distinct_changes)}
     max_concurrent = max(MIN_DEFAULT_CONCURRENT, math.ceil(DEFAULT_CONCURRENT_SHARE * len(changes)))
-    if all(isinstance(item, HostDrain) or _get_increase(item, "replicas") > 0 for item in changes.values()):
+    if all(map(_needs_clone, changes.values())):
         max_concurrent = CLONE_QUEUE_FACTOR * limits.clones_per_fleet
     canary_count, canary_duration = options.canary_count, options.canary_duration
     if canary_count is None:

@@ -39,7 +39,7 @@ def advance_rollout(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecision:
     if isinstance(drain := rollout.changes[0], HostDrain):
         if not (hosts := tuple(host for host in drain.hosts if host in inputs.cordoned_hosts)):
             return RolloutDecision(cancel_rollout(rollout, now, reverts=False))
-        rollout = replace(rollout, changes=(HostDrain(hosts),))
+        rollout = replace(rollout, changes=(replace(drain, hosts=hosts),))
     rollout = _skip_decommissioned_clusters(rollout, inputs.records)
     if rollout.is_stopped:
         return RolloutDecision(rollout)
@@ -172,6 +172,8 @@ def cancel_rollout(rollout: Rollout, now: float, *, reverts: bool) -> Rollout:
         rollout = replace(rollout, phase="cancelled", finished_at=now, estimate=None)
     elif rollout.command == "drain":
         raise CommandError(f"rollout {rollout.name} is a drain, which has no revert; run `ackctl uncordon`")
+    elif rollout.command == "rebalance":
+        raise CommandError(f"rollout {rollout.name} is a rebalance, which has no revert; omit --revert")
     elif rollout.phase == "reverting":
         raise CommandError(f"rollout {rollout.name} is reverting already")
     else:

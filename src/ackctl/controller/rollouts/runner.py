@@ -196,7 +196,7 @@ class RolloutRunner:
     async def _mark_hosts_draining(self, rollout: Rollout) -> bool:
         """Leave the hosts as a drain without a rollout does. Return False after a conflict."""
         hosts, change = self._cache.hosts, rollout.changes[0]
-        for name in change.hosts if isinstance(change, HostDrain) else ():
+        for name in change.hosts if isinstance(change, HostDrain) and not change.primaries_only else ():
             if (host := hosts.values.get(name)) and host.is_cordoned and not host.is_draining:
                 put = create_put(HOST_PREFIX + name, replace(host, is_draining=True))
                 if not await self._cache.commit_transaction({put.key: hosts.get_revision(name)}, [put], None):

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from ackctl.api.rollouts import EntryState, RolloutCommand, RolloutPhase
+from ackctl.protocol.record import Rebalance
 
 SpecValues = dict[str, Any]
 """JSON values by the name of a field of `ClusterSpec`. None stands for an unset field."""
@@ -20,11 +21,12 @@ class SpecChange(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     after: SpecValues
 
 
-class HostDrain(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+class HostDrain(Struct, frozen=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
     hosts: tuple[str, ...]
+    primaries_only: bool = False
 
 
-Change = SpecChange | HostDrain
+Change = SpecChange | HostDrain | Rebalance
 
 
 class RolloutEntry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.api.rollouts import MAX_IMMEDIATE_CLUSTERS, RolloutOptions
-from ackctl.config.spec import ClusterSpec
 from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
@@ -34,14 +33,17 @@ from ackctl.controller.rollouts.status import create_rollout_status
 from ackctl.controller.rollouts.writer import commit_rollout, get_event_cursor
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost, StoredValue
+from ackctl.protocol.record import ClusterRecord
 
 
 def create_no_op_edit(cache: StoreCache, cluster: str) -> Edit:
     return Edit("cluster", cluster, lambda: (cache.clusters.values[cluster], NewEvent("", "")))
 
 
-def list_drained_clusters(cache: StoreCache, hosts: Sequence[str]) -> list[str]:
-    drain, clusters = HostDrain(tuple(hosts)), cache.clusters.values
+def list_drained_clusters(
+    cache: StoreCache, hosts: Sequence[str], *, primaries_only: bool = False
+) -> list[str]:
+    drain, clusters = HostDrain(tuple(hosts), primaries_only), cache.clusters.values
     return sorted(name for name, cluster in clusters.items() if list_drained_instances(cluster.record, drain))
 
 
@@ -72,7 +74,9 @@ class RolloutSubmission:
             }
             return [self._cancel_if_started(edit) if edit.name in names else edit for edit in edits]
         if self._rollout and self._rollout.command == "drain":
-            return [self._convert_to_cordon(edit) for edit in edits]
+            return [self._convert_to_cordon(edit) for edit in edits if edit.kind == "host"]
+        if self._rollout and self._rollout.command == "rebalance":
+            return []
         staged_names = self._rollout.entries if self._rollout else {}
         return [edit for edit in edits if not (edit.kind == "cluster" and edit.name in staged_names)]
 
@@ -161,11 +165,13 @@ class RolloutSubmission:
         if self._is_stored or not isinstance(request, creation.RolloutRequest | api.CancelRequest):
             return
         options = None if isinstance(request, api.CancelRequest) else request.rollout
-        specs = {
-            edit.name: value.record.spec
+        self._refuse_second_rebalance()
+        records = {
+            edit.name: value.record
             for edit in (edits if options is not None or self._other_rollouts else ())
             if edit.name in clusters and isinstance(value := edit.compute_value()[0], StoredCluster)
         }
+        specs = {name: record.spec for name, record in records.items()}
         self._overlap = find_overlap(
             request, specs, self._other_rollouts, self.deferral.names_by_rollout, clusters
         )
@@ -175,14 +181,14 @@ class RolloutSubmission:
             self._overlap.warnings += find_ignored_specs(declared_specs, clusters)
         if options is None or isinstance(request, api.CancelRequest) or not edits:
             return
-        changes = self._find_changes(specs)
+        changes = self._find_changes(records)
         if options != RolloutOptions():
             creation.validate_options(request, options, time.time())
             self._protect_schedules()
         elif rollout := self._find_repeated_drain():
             self._rollout, self._is_stored = rollout, True
             return
-        else:
+        elif not isinstance(request, api.RebalanceRequest):
             changes = {name: change for name, change in changes.items() if not creation.is_additive(change)}
             hosts = request.hosts if isinstance(request, api.DrainRequest) else ()
             is_repair = bool(hosts) and all(host in resources.unreachable_since for host in hosts)
@@ -206,22 +212,38 @@ class RolloutSubmission:
         return stored.rollout
 
     def _find_repeated_drain(self) -> Rollout | None:
-        hosts = set(self._request.hosts) if isinstance(self._request, api.DrainRequest) else None
+        if not isinstance(request := self._request, api.DrainRequest):
+            return None
         for rollout in self._other_rollouts:
-            if hosts and isinstance(drain := rollout.changes[0], HostDrain) and hosts <= set(drain.hosts):
+            if (
+                isinstance(drain := rollout.changes[0], HostDrain)
+                and drain.primaries_only == request.primaries_only
+                and set(request.hosts) <= set(drain.hosts)
+            ):
                 return rollout
         return None
 
-    def _find_changes(self, specs: dict[str, ClusterSpec]) -> dict[str, Change]:
+    def _refuse_second_rebalance(self) -> None:
+        """Both would move primaries to the same zones."""
+        is_rebalance = isinstance(self._request, api.RebalanceRequest) and not self._request.dry_run
+        name = next((item.name for item in self._other_rollouts if item.command == "rebalance"), None)
+        if is_rebalance and name:
+            message = f"rollout {name} is unfinished; wait for it, or run `ackctl rollout cancel {name}`"
+            raise RequestError("conflict", message)
+
+    def _find_changes(self, records: dict[str, ClusterRecord]) -> dict[str, Change]:
         """Paused clusters come last. A recovery needs its spec at once, so it is in no rollout."""
         clusters, changes = self._cache.clusters.values, dict[str, Change]()
-        if isinstance(self._request, api.DrainRequest):
-            hosts = tuple(dict.fromkeys(self._request.hosts))
-            changes = dict.fromkeys(list_drained_clusters(self._cache, hosts), HostDrain(hosts))
-        for name in specs.keys() - self._overlap.unchanged_names:
-            record = clusters[name].record
-            if record.is_managed and not record.is_tombstone and record.spec != specs[name]:
-                changes[name] = compare_specs(record.spec, specs[name])
+        if isinstance(request := self._request, api.DrainRequest):
+            drain = HostDrain(tuple(dict.fromkeys(request.hosts)), request.primaries_only)
+            names = list_drained_clusters(self._cache, drain.hosts, primaries_only=drain.primaries_only)
+            changes = dict.fromkeys(names, drain)
+        for name in records.keys() - self._overlap.unchanged_names:
+            record, changed_record = clusters[name].record, records[name]
+            if record.is_managed and not record.is_tombstone and record.spec != changed_record.spec:
+                changes[name] = compare_specs(record.spec, changed_record.spec)
+            elif changed_record.rebalance and changed_record.rebalance != record.rebalance:
+                changes[name] = replace(changed_record.rebalance, generation=0)
         return dict(sorted(changes.items(), key=lambda item: (clusters[item[0]].record.is_paused, item[0])))
 
     def _protect_schedules(self) -> None:

@@ -77,6 +77,9 @@ class ModelResources:
     def is_draining(self, host: str) -> bool:
         return host in self._world.nodes and self._world.nodes[host].is_draining
 
+    def is_cordoned(self, host: str) -> bool:
+        return self.is_draining(host)
+
     def get_unchecked_hosts(self) -> set[str]:
         return set()
 

@@ -20,6 +20,7 @@ from ackctl.protocol.planner import (
     failure_detection,
     isolation,
     preparation,
+    rebalance,
     recomputed_values,
     removal,
     replication,
@@ -91,7 +92,9 @@ def _plan_switchover(context: Context) -> Decisions:
     if request and context.role.write_mode is not WriteMode.READ_ONLY:
         if request.is_automatic and view.record.is_paused:
             yield AbortSwitchover("the cluster is paused")
-        if request.is_automatic and not (context.primary.replacement_cause or view.record.restart):
+        targets = rebalance.list_primary_targets(view, context.primary, context.resources)
+        is_move = any(target.name == request.target for target in targets)
+        if request.is_automatic and not (context.primary.replacement_cause or view.record.restart or is_move):
             yield AbortSwitchover("its replacement or restart has ended")
         yield from restart.refuse_newer_target(view, request)
         if wait := departures.explain_switchover_wait(view, context.primary):
@@ -175,6 +178,11 @@ PRIORITIES = (
         lambda c: sizing.plan_replacements(c.view, c.resources),
     ),
     Operation(
+        "a replica moves only if no replacement restores its zone",
+        lambda c: rebalance.plan_replica_moves(c.view, c.resources),
+        is_pausable=True,
+    ),
+    Operation(
         "all new instances must exist before a clone starts, so that they share its stream",
         lambda c: isolation.defer_rebuilds(
             c.view,
@@ -226,6 +234,11 @@ PRIORITIES = (
         lambda c: verification.plan_verification(c.view, c.primary),
     ),
     Operation("the primary can be removed only after its switchover", _plan_switchover),
+    Operation(
+        "a removal could take the target of a requested move",
+        lambda c: rebalance.plan_primary_move(c.view, c.primary, c.resources),
+        is_pausable=True,
+    ),
     Operation("a pause explains why nothing is removed", lambda c: _explain_pause(c.view)),
     Operation(
         "a cluster grows before it shrinks",
@@ -256,7 +269,9 @@ PRIORITIES = (
     ),
     Operation(
         "the waits below can last until a failed replica is replaced",
-        lambda c: completion.plan_completion(c.view),
+        lambda c: rebalance.defer_completion(
+            c.view, c.primary, c.resources, completion.plan_completion(c.view)
+        ),
         is_pausable=True,
     ),
     Operation("these waits have no more specific cause", _explain_convergence),

@@ -1,5 +1,6 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
+from ackctl.config.spec import ClusterSpec
 from ackctl.config.units import format_size
 from ackctl.protocol.eligibility import has_transient_defect
 from ackctl.protocol.instance.activity import ActivityKind, ActivityState
@@ -56,6 +57,11 @@ def get_desired_size(view: ClusterView) -> int:
     return view.record.spec.replicas + 1 + has_spare if view.primary else 1
 
 
+def get_max_zone_size(spec: ClusterSpec) -> int:
+    """Return the most members in one zone whose loss leaves a primary and `ack_floor` replicas."""
+    return spec.replicas - spec.ack_floor
+
+
 def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
     retained = view.get_retained_instances()
     is_short = len(retained) < get_desired_size(view)
@@ -83,6 +89,18 @@ def plan_replacements(view: ClusterView, resources: Resources) -> Decisions:
             (cause in TRANSIENT_CAUSES or has_transient_defect(instance)) and has_returned and can_cancel
         ):
             yield CancelReplacement(instance.name)
+        elif has_returned and would_restore_zone(view, instance):
+            are_successors_ready = all(item is view.primary or view.is_ready(item) for item in retained)
+            if are_successors_ready or view.record.pending_rebalance:
+                yield CancelReplacement(instance.name)
+
+
+def would_restore_zone(view: ClusterView, instance: InstanceRecord) -> bool:
+    """Return whether the lost `instance` is its zone's last member, while another zone has a surplus."""
+    if instance.replacement_cause is not ReplacementCause.LOST or instance.is_leaving:
+        return False
+    zones = [item.placement.zone for item in view.get_retained_instances()]
+    return instance.placement.zone not in zones and len(set(zones)) < len(zones)
 
 
 def _plan_loss(view: ClusterView, instance: InstanceRecord, resources: Resources) -> Decisions:

@@ -153,12 +153,12 @@ def _wait_for_sessions(
     if is_wait_skipped(view, decision.preparation) or not record.spec.drain_timeout:
         return decision
     reason = SwitchoverBlocked(record.name, decision.instance, decision.blocker, record.spec.drain_timeout)
-    # The planner would start the switchover of a replacement again at once.
-    return (
-        Blocked(reason)
-        if view.primary and view.primary.replacement_cause
-        else AbortSwitchover(reason.describe())
+    # The planner would start the switchover of a replacement or a move again at once.
+    is_move = record.pending_rebalance or record.has_primary_drain
+    is_repeated = (view.primary and view.primary.replacement_cause) or (
+        is_move and record.switchover and record.switchover.is_automatic
     )
+    return Blocked(reason) if is_repeated else AbortSwitchover(reason.describe())
 
 
 def plan_gated_switchover(

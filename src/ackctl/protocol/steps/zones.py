@@ -1,9 +1,12 @@
 """Steps that prepare a cluster for the loss of a zone."""
 
+from msgspec.structs import replace
+
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import ReplicaRole
-from ackctl.protocol.record import ClusterRecord
+from ackctl.protocol.record import ClusterRecord, Switchover
 from ackctl.protocol.steps.durability import StopAcking
+from ackctl.protocol.steps.promotion import StartSwitchover
 
 
 class StandBy(StopAcking, frozen=True):
@@ -20,3 +23,18 @@ class StandBy(StopAcking, frozen=True):
         role = ReplicaRole(serving=role.serving, draining=role.draining)
         record = record_updates.configure_instance(record, self.instance, role=role)
         return record_updates.update_instance(record, self.instance, is_caught_up=True)
+
+
+class MovePrimary(StartSwitchover, frozen=True):
+    target: str
+    cause: str
+
+    @property
+    def kind(self) -> str:
+        return "start_switchover"
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        return replace(record, switchover=Switchover(requested_at=now, target=self.target, is_automatic=True))
+
+    def describe(self) -> str:
+        return f"switchover to {self.target} starts, because {self.cause}"

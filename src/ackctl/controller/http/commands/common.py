@@ -9,6 +9,7 @@ import msgspec
 from ackctl.api import types as api
 from ackctl.backup.access import BackupAccess
 from ackctl.controller.agents.client import AgentClient
+from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import select_clusters
@@ -30,6 +31,7 @@ class CommandContext:
     is_read_only: bool = False
     """The caller may only preview. Its addresses must get no credentials, and its options must not run."""
     backup_access: BackupAccess = field(default_factory=BackupAccess)
+    resources: FleetResources = field(default_factory=FleetResources)
     warnings: list[str] = field(default_factory=list)
 
 

@@ -21,7 +21,7 @@ from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import require_known_hosts
 from ackctl.controller.rollouts.submission import list_drained_clusters
 from ackctl.controller.state.schema import NewEvent, StoredCluster, StoredHost
-from ackctl.protocol.commands import withdraw_drain
+from ackctl.protocol.commands import request_primary_drain, withdraw_drain
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.lifecycle_commands import give_up_hosts, is_stopped_for_deletion
 from ackctl.protocol.record import ClusterRecord
@@ -31,7 +31,11 @@ HostChange = Callable[[str, StoredHost], StoredHost | None]
 
 
 async def handle_cordon(context: CommandContext, request: api.CordonRequest) -> list[Edit]:
-    return _create_host_edits(context, "cordon", request, lambda _, host: replace(host, is_cordoned=True))
+    return _create_host_edits(context, "cordon", request, _cordon_host)
+
+
+def _cordon_host(_name: str, host: StoredHost) -> StoredHost:
+    return replace(host, is_cordoned=True)
 
 
 async def handle_uncordon(context: CommandContext, request: api.UncordonRequest) -> list[Edit]:
@@ -57,6 +61,11 @@ async def handle_drain(context: CommandContext, request: api.DrainRequest) -> li
             host = replace(host, has_failed_before_drain=name not in inventory.answering_hosts or UNSET)
         return replace(host, is_cordoned=True, is_draining=True)
 
+    if request.primaries_only:
+        return _create_host_edits(context, "drain", request, _cordon_host) + [
+            _create_cluster_edit(context, "drain", name, request_primary_drain)
+            for name in list_drained_clusters(context.cache, request.hosts, primaries_only=True)
+        ]
     await _refuse_awaited_hosts(context, request)
     hosts = {name: host for name, host in context.cache.hosts.values.items() if name in request.hosts}
     inventory = await context.agents.read_inventory(hosts, INVENTORY_TIMEOUT)

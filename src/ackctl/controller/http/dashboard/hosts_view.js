@@ -24,10 +24,11 @@ export function renderHosts(hosts) {
       createHostBadge(host),
       host.zone,
       `${host.used_slots}/${host.slots}`,
+      host.primaries.length,
       ...Object.values(SIZE_FIELDS).map((field) => formatSize(host.disk?.[field] ?? null)),
       host.retained_copies.join(", "),
     ]);
-  const titles = ["Host", "State", "Zone", "Slots", ...Object.keys(SIZE_FIELDS), "Retained copies"];
+  const titles = ["Host", "State", "Zone", "Slots", "Primaries", ...Object.keys(SIZE_FIELDS), "Retained copies"];
   updateChildren(document.getElementById("detail"), [
     createElement("h2", {}, "Hosts"),
     createSection("Disk space, fullest first", createTable("hosts", titles, rows)),

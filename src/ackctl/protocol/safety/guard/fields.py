@@ -63,6 +63,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "holds": STEP | COMMAND | REBUILD,  # Policy
         "waits_skipped_at": COMMAND,
         "throttle": STEP | COMMAND,  # Policy
+        "rebalance": COMMAND,
+        "primary_drain_generation": COMMAND,
         "restart": STEP | COMMAND | REBUILD,  # Policy
         "decommission": STEP | COMMAND | REBUILD,  # Rules 17 and 18
         "mode": COMMAND | SUSPENSION | REBUILD,
