@@ -120,8 +120,9 @@ def plan_ackers(view: ClusterView) -> Decisions:
             and has_eligible_quorum
             and (replica.defect or not record.is_paused)
         ):
-            # A diverged replica becomes a spare by a lower `ack_count`, which the primary must have first.
-            is_confirmed = replica.rows.difference is None or view.get_evidence(view.primary) is not None
+            # These become spares by a lower `ack_count`, which the primary must have first.
+            is_spare = replica.rows.difference is not None or replica.name in view.standby_names
+            is_confirmed = not is_spare or view.get_evidence(view.primary) is not None
             if is_confirmed and _has_quorum_without(view, replica):
                 yield from _stop_ineligible_acker(view, replica)
             elif view.primary:
