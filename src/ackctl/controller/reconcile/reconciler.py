@@ -27,6 +27,7 @@ from ackctl.controller.monitoring.history import LatencyHistory
 from ackctl.controller.monitoring.progress import CloneStallTracker, PhaseTracker
 from ackctl.controller.monitoring.reports import ResizeReporter, count_discards, describe_report
 from ackctl.controller.notifier import Notifier
+from ackctl.controller.reconcile.deferral import CommitDeferral
 from ackctl.controller.reconcile.report_filter import is_steady
 from ackctl.controller.reconcile.scheduler import PassScheduler
 from ackctl.controller.state.cache import StoreCache
@@ -86,6 +87,7 @@ class Reconciler:
         """The result of the last pass. None once its inputs have changed."""
         self._failure: str | None = None
         self._committed_at = -math.inf
+        self._deferral = CommitDeferral()
         self._is_expedited = False
         self._newer_observation: Observation | None = None
         """It is kept because its host can fail before the store answers."""
@@ -272,7 +274,9 @@ class Reconciler:
             self._assessment = assess_progress(record, observations, progress)
             self.steady_primary = record.primary if is_steady(view, progress.outcome.reason) else None
             return None
-        events = _create_events(cluster, updated_cluster, progress, report)
+        if self._is_urgent() and (delay := self._deferral.get_delay(progress.steps, time.monotonic())):
+            return self.schedule_pass(delay)
+        events, started_at = _create_events(cluster, updated_cluster, progress, report), time.monotonic()
         if await commit_cluster(
             context.cache,
             context.resources,
@@ -282,6 +286,7 @@ class Reconciler:
             events,
         ):
             self._committed_at = time.monotonic()
+            self._deferral.record_commit(progress.steps, started_at, self._committed_at)
             for refusal in progress.refusals:
                 logger.error(refusal.reason.describe(), cluster=self.name, exc_info=refusal.error)
             for event in events:

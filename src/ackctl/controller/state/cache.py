@@ -146,8 +146,12 @@ class StoreCache:
         """Compare and swap. Afterward the tables hold the written values, or else the conflicting ones."""
         revision = await self._committer.compare_and_swap(expected_revisions, writes, events)
         if revision is None:
-            for key in filter(self._find_table_name, expected_revisions):
-                await self.refresh_key(key)
+            for key, expected_revision in expected_revisions.items():
+                if name := self._find_table_name(key):
+                    # On a slow store, the watch has usually delivered the conflicting value by now.
+                    table = self._tables[name]
+                    if table.get_revision(key.removeprefix(table.prefix)) <= expected_revision:
+                        await self.refresh_key(key)
             return False
         for write in writes:
             if isinstance(write, Put):
