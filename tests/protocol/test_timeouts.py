@@ -66,6 +66,8 @@ def evaluate_inequalities(t):
         "a stuck candidate is passed over before the failover blocks": t.rebuild_penalty < t.failover,
         "a restart of the agent keeps a log continuous": t.agent_return < t.max_unobserved_duration,
         "a write that did not delay a switchover has time to end": t.long_write < t.running_write,
+        "a slow disk's switchover outlasts its wait": t.slow_disk_running_write < t.slow_disk_switchover,
+        "no write since the disk became slow is long": t.slow_disk_switchover < t.slow_disk_long_write,
         "a switchover outlasts its wait for running writes": t.running_write < t.switchover,
     }
 

@@ -39,6 +39,8 @@ class AgentSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Seconds without a commit after which a writable primary gets a heartbeat transaction."""
     paces_clones: bool = True
     """False runs every clone at its cap and catch-up unpaced, whatever that does to commit latency."""
+    detects_slow_disk: bool = True
+    """False probes no volume, so a slow disk on this host causes no switchover, and none moves here."""
     cpu_shortage_percent: Annotated[float, Meta(ge=0, le=100)] = 70.0
     """Above this CPU utilization, the host takes only as many planned clones as its idle cores can serve."""
     backup: BackupAccess = BackupAccess()

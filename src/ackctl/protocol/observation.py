@@ -189,6 +189,10 @@ class Observation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The accounts or the certificate do not follow `Configuration.account_secrets` yet."""
     is_log_failed: bool = False
     """The engine cannot write its log."""
+    is_disk_slow: bool = False
+    """On a primary: a volume has delayed each write for 10 s, and neither load nor a job is the cause."""
+    is_disk_fast: bool = False
+    """On a replica: its volumes were probed because its primary's disk may be slow, and are healthy."""
     provisioning_phase: ProvisioningPhase = ProvisioningPhase.READY
     clone: CloneProgress | None = None
     clone_timing: CloneTiming | None = None

@@ -102,6 +102,12 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     switchover: float = 5.0
     """From the order to become read-only to the rollback."""
 
+    # The previous three on a slow disk, where commits take seconds and queue for each other's rows
+    slow_disk_long_write: float = 30.0
+    slow_disk_running_write: float = 3.0
+    """The sessions are ended afterward, because a later attempt would meet the same queues."""
+    slow_disk_switchover: float = 10.0
+
     @property
     def lease_renewal(self) -> float:
         """From the moment at which a lease is overdue to its expiry."""

@@ -170,6 +170,9 @@ class JobScheduler:
         self._has_job = asyncio.Event()
         self._meter = HostMeter()
 
+    def has_job(self) -> bool:
+        return bool(self._jobs)
+
     def get_capacity(self) -> HostCapacity | None:
         declared, learned = self.declared_capacity, self._get_learned_capacity()
         capacity = HostCapacity(

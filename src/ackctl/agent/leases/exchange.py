@@ -65,6 +65,8 @@ class LeaseReply(Struct, frozen=True):
     unleased_sources: frozenset[str] = frozenset()
     """The primaries whose leases expired at least `TIMEOUTS.unleased_source` seconds ago."""
     expired_sources: frozenset[str] = frozenset()
+    suspect_sources: frozenset[str] = frozenset()
+    """The primaries whose disks may be slow. Their replicas probe their own disks."""
 
 
 class RoundTrip(Struct, frozen=True):
@@ -86,13 +88,14 @@ class LeaseGrantor:
         self.request_poll = request_poll
         self.grant = create_grant(time.monotonic())
         self.backlog: Backlog | None = None
+        self.is_source_suspect = False
 
     def add_status(self, role: Role, status: EngineStatus, now: float) -> None:
         self.grant = track_grant(self.grant, role, status, now)
 
     def handle_reply(self, reply: LeaseReply) -> None:
         source = self.grant.source.instance if self.grant.source else None
-        previous = self.grant
+        previous, self.is_source_suspect = self.grant, source in reply.suspect_sources
         self.grant = track_source_lease(
             previous,
             time.monotonic(),
@@ -125,6 +128,7 @@ class LeaseExchange:
         self._progress: dict[str, dict[str, tuple[float, ReplicaProgress]]] = {}
         """By source and replica, with the time of arrival."""
         self._waiting_sources: set[str] = set()
+        self._suspect_sources: set[str] = set()
         self._lease_expiries: dict[str, float] = {}
 
     def add_grantor(self, grantor: LeaseGrantor) -> None:
@@ -147,6 +151,7 @@ class LeaseExchange:
     def remove_source(self, source: str) -> None:
         self._progress.pop(source, None)
         self._waiting_sources.discard(source)
+        self._suspect_sources.discard(source)
         self._lease_expiries.pop(source, None)
 
     async def close(self) -> None:
@@ -172,6 +177,9 @@ class LeaseExchange:
     def set_waiting(self, source: str, is_waiting: bool) -> None:
         (self._waiting_sources.add if is_waiting else self._waiting_sources.discard)(source)
 
+    def set_disk_suspect(self, source: str, is_suspect: bool) -> None:
+        (self._suspect_sources.add if is_suspect else self._suspect_sources.discard)(source)
+
     def set_lease_expiry(self, source: str, expires_at: float) -> None:
         """A primary that has had no lease yet counts as expired from the first call."""
         self._lease_expiries[source] = max(expires_at, self._lease_expiries.get(source, time.monotonic()))
@@ -191,10 +199,14 @@ class LeaseExchange:
         unleased_sources = frozenset(
             item for item in expired_sources if now - self._lease_expiries[item] >= TIMEOUTS.unleased_source
         )
-        waiting_sources = frozenset(self._waiting_sources & sources)
-        return msgspec.msgpack.encode(
-            LeaseReply(Timestamp(self._agent_run, now), waiting_sources, unleased_sources, expired_sources)
+        reply = LeaseReply(
+            Timestamp(self._agent_run, now),
+            frozenset(self._waiting_sources & sources),
+            unleased_sources,
+            expired_sources,
+            frozenset(self._suspect_sources & sources),
         )
+        return msgspec.msgpack.encode(reply)
 
     async def _exchange_with_agent(self, address: str) -> None:
         round_trip, last_error = RoundTrip(), None

@@ -34,8 +34,11 @@ class _DemotionWait:
         self._written_at: dict[int, float] = {}
         self._event_start_times: dict[int, float] | None = None
 
-    def find_blockers(self, sessions: list[ClientSession]) -> list[ClientSession]:
+    def find_blockers(
+        self, sessions: list[ClientSession], *, is_disk_slow: bool = False
+    ) -> list[ClientSession]:
         now = time.monotonic()
+        long_duration = TIMEOUTS.slow_disk_long_write if is_disk_slow else TIMEOUTS.long_write
         start_time = -math.inf if self._event_start_times is None else now
         self._event_start_times = event_start_times = {
             session.session_id: (self._event_start_times or {}).get(session.session_id, start_time)
@@ -48,14 +51,14 @@ class _DemotionWait:
             if session.holds_backup_lock
             or session.may_run_schema_change
             # Short events can always overlap. They end once the demotion has stopped the scheduler.
-            or now - event_start_times.get(session.session_id, now) >= TIMEOUTS.long_write
-            or self._detect_long_write(session, now)
+            or now - event_start_times.get(session.session_id, now) >= long_duration
+            or self._detect_long_write(session, long_duration, now)
         ]
         self._blocker_ids = {session.session_id for session in blockers}
         self._written_at |= {session.session_id: now for session in sessions if session.is_writing}
         return blockers
 
-    def _detect_long_write(self, session: ClientSession, now: float) -> bool:
+    def _detect_long_write(self, session: ClientSession, long_duration: float, now: float) -> bool:
         """A blocker stays one until it pauses, or each of its long writes would cause a stall."""
         is_writing = session.is_writing
         if session.may_have_committed:
@@ -63,11 +66,15 @@ class _DemotionWait:
             is_writing |= began_at < self._written_at.get(session.session_id, -math.inf)
             # It may have written before the preparation, but a long report must not prevent a switchover.
             is_writing |= began_at < self._started_at and now < self._uncertain_deadline
-        if is_writing and session.duration >= TIMEOUTS.long_write:
+        if is_writing and session.duration >= long_duration:
             self._long_write_at[session.session_id] = now
             return True
         is_recent = now - self._long_write_at.get(session.session_id, -math.inf) < LONG_WRITER_TIMEOUT
         return is_writing and is_recent and session.session_id in self._blocker_ids
+
+
+def has_slow_disk(instance: Instance) -> bool:
+    return instance.observation is not None and instance.observation.is_disk_slow
 
 
 def _describe_sessions(sessions: list[ClientSession]) -> str | None:
@@ -165,7 +172,9 @@ class ClientMonitor:
             case PreparationKind.DEMOTION if not status.is_read_only:
                 sessions = await engine.list_client_sessions()
                 self._demotion_wait = self._demotion_wait or _DemotionWait(preparation.timeout)
-                blockers = self._demotion_wait.find_blockers(sessions)
+                blockers = self._demotion_wait.find_blockers(
+                    sessions, is_disk_slow=has_slow_disk(self._instance)
+                )
                 return _describe_sessions(blockers) or await engine.find_due_event()
             case PreparationKind.PROMOTION if preparation != self._completed_preparation:
                 return await self._prepare_promotion(preparation)

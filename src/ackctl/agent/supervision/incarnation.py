@@ -41,6 +41,7 @@ from ackctl.agent.supervision.clients import (
     get_branch_warnings,
     record_replica_commits,
 )
+from ackctl.agent.supervision.disk_latency import DiskLatencyMonitor
 from ackctl.agent.supervision.fallback import FallbackDrainTimer
 from ackctl.agent.supervision.roles import (
     DemotionBlockedError,
@@ -117,6 +118,7 @@ class IncarnationMonitor:
         self._flow_controller = FlowController(instance)
         self._commit_meter: CommitMeter | None = None
         self._warning_filter = WarningFilter()
+        self._disk_monitor = DiskLatencyMonitor(instance)
         self._replica_monitor = ReplicaMonitor(instance)
         self._clients = ClientMonitor(instance)
         self._refused_demotion: tuple[Configuration, str] | None = None
@@ -171,6 +173,7 @@ class IncarnationMonitor:
             self._predecessor_fence.update_predecessors(FENCED_ROLE, None)
             self._catch_up_pacer.close_proxy()
             self._no_op_writer.cancel_commits()
+            self._disk_monitor.cancel_probes()
             self._flow_controller.cancel_change()
 
     @contextlib.contextmanager
@@ -434,6 +437,13 @@ class IncarnationMonitor:
         lag = self._replica_monitor.get_lag(status)
         self._grantor.backlog = self._backlog_meter.measure_backlog(status, lag, now)
         instance.host.leases.add_grantor(self._grantor)
+        self._disk_monitor.add_status(
+            status,
+            self._read_at,
+            is_primary=isinstance(self._role, PrimaryRole),
+            is_source_suspect=self._grantor.grant.source is not None and self._grantor.is_source_suspect,
+        )
+        instance.host.leases.set_disk_suspect(instance.name, self._disk_monitor.is_suspect)
         continuity = instance.position_file.current.continuity
         is_urgent = instance.watches.advance_watches(status.held_set, status.applied_set)
         role_fields: dict[str, Any]
@@ -535,6 +545,8 @@ class IncarnationMonitor:
             error=self._flusher.error or self._error or self._gate.error or status.replication_error,
             activities=select_reported_activities(self._activities),
             is_log_failed=status.is_log_failed,
+            is_disk_slow=self._disk_monitor.is_slow(now),
+            is_disk_fast=self._disk_monitor.is_fast(now),
             apply_rate=round(self._apply_meter.rate, 1),
             **role_fields,
         )

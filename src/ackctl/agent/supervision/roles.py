@@ -13,7 +13,7 @@ from ackctl.agent.replica.received_log import expect_relay_log_reset
 from ackctl.agent.replica.replica_monitor import end_blocking_sessions
 from ackctl.agent.replica.source import get_source_address, set_source
 from ackctl.agent.settings import AgentSettings
-from ackctl.agent.supervision.clients import ROUTING_DELAY
+from ackctl.agent.supervision.clients import ROUTING_DELAY, has_slow_disk
 from ackctl.agent.timing import MIN_POLL_INTERVAL
 from ackctl.engines.interface import ApplierMode, EngineError
 from ackctl.protocol.configuration import (
@@ -148,8 +148,11 @@ async def begin_prepared_demotion(instance: Instance, role: Role, status: Engine
     if preparation is None or not refuses_writes or not status.is_gate_open or is_quiescent(status):
         return False
     may_end_sessions = preparation.is_forced or not preparation.timeout
+    timeout = READ_ONLY_TIMEOUT if may_end_sessions else TIMEOUTS.running_write
+    if has_slow_disk(instance) and not may_end_sessions:
+        may_end_sessions, timeout = True, TIMEOUTS.slow_disk_running_write
     try:
-        async with asyncio.timeout(READ_ONLY_TIMEOUT if may_end_sessions else TIMEOUTS.running_write):
+        async with asyncio.timeout(timeout):
             await instance.engine.set_read_only(is_read_only=True)
     except TimeoutError:
         if not (may_end_sessions or status.is_read_only):

@@ -7,6 +7,7 @@ from ackctl.lab.faults.disk import (
     FullDisk,
     PowerLoss,
     RestoreDisk,
+    SlowDisk,
     SnapshotDisk,
     StallDisk,
     Wipe,
@@ -45,6 +46,7 @@ AnyFault = (
     | FullDisk
     | LimitDisk
     | StallDisk
+    | SlowDisk
     | LoseHost
     | Partition
     | Delay
@@ -88,6 +90,7 @@ __all__ = [
     "Reset",
     "RestoreDisk",
     "RestoreStore",
+    "SlowDisk",
     "SlowStore",
     "SnapshotDisk",
     "StallApplier",

@@ -6,12 +6,14 @@ import tempfile
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-from typing import ClassVar
+from typing import Annotated, ClassVar
+
+from msgspec import Meta
 
 from ackctl.agent.instance.log_continuity import TOKEN_FILE_NAME
 from ackctl.agent.instance.position_file import LogPosition, PositionFile
 from ackctl.lab.faults.base import Fault, FaultInjector
-from ackctl.lab.faults.engine_hooks import deny_file_writes, get_engine_hooks
+from ackctl.lab.faults.engine_hooks import delay_fsyncs, deny_file_writes, get_engine_hooks
 from ackctl.lab.faults.targets import NoTargetError, Targets
 from ackctl.lab.local.processes import kill_processes
 
@@ -173,4 +175,20 @@ class StallDisk(Fault, frozen=True):
         with contextlib.ExitStack() as stack:
             for instance in targets.instances:
                 stack.enter_context(get_engine_hooks(instance).stall_disk())
+            yield
+
+
+class SlowDisk(Fault, frozen=True):
+    """Each fsync of the agent and the running instances of each target's host takes `latency` seconds."""
+
+    latency: Annotated[float, Meta(gt=0)] = 0.3
+
+    def select_targets(self, injector: FaultInjector, cluster: str | None) -> Targets:
+        return injector.resolver.expand_to_hosts(super().select_targets(injector, cluster))
+
+    @contextlib.contextmanager
+    def activate(self, injector: FaultInjector, targets: Targets) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for process in targets.find_processes(injector.fleet):
+                stack.enter_context(delay_fsyncs(process, self.latency))
             yield

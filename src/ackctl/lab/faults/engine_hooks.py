@@ -45,6 +45,25 @@ def deny_file_writes(find_process: Callable[[], psutil.Process | None]) -> Itera
         set_size_limit(None)
 
 
+@contextlib.contextmanager
+def delay_fsyncs(process: psutil.Process, delay: float) -> Iterator[None]:
+    """strace holds each thread before each fsync, and the kernel resumes them when strace exits."""
+    options = (
+        "--trace=fsync,fdatasync",
+        f"--inject=fsync,fdatasync:delay_enter={delay}s",
+        f"--output={os.devnull}",
+    )
+    command = [str(find_program("strace")), "--follow-forks", *options, f"--attach={process.pid}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert tracer.stderr is not None
+            if "attached" not in (message := tracer.stderr.readline()):
+                raise LabError(f"cannot delay the fsyncs of pid={process.pid}: {message}")
+            yield
+        finally:
+            tracer.kill()
+
+
 def read_relay_header_size(path: Path) -> int:
     """MySQL fsyncs the format description and previous-GTIDs events when it creates a relay log."""
     header_size = LOG_MAGIC_SIZE
@@ -164,25 +183,10 @@ class MysqlHooks(EngineHooks):
     def hold_read_lock(self) -> AbstractContextManager[None]:
         return self._hold_session("FLUSH TABLES WITH READ LOCK")
 
-    @contextlib.contextmanager
-    def stall_disk(self) -> Iterator[None]:
-        """strace holds each thread at its next fsync, and the kernel resumes them when strace exits."""
+    def stall_disk(self) -> AbstractContextManager[None]:
         if (process := self.instance.find_process()) is None:
             raise NoTargetError(f"cannot stall the disk of {self.instance.name}: it is not running")
-        options = (
-            "--trace=fsync,fdatasync",
-            "--inject=fsync,fdatasync:delay_enter=3600s",
-            f"--output={os.devnull}",
-        )
-        command = [str(find_program("strace")), "--follow-forks", *options, f"--attach={process.pid}"]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
-            try:
-                assert tracer.stderr is not None
-                if "attached" not in (message := tracer.stderr.readline()):
-                    raise LabError(f"cannot stall the disk of {self.instance.name}: {message}")
-                yield
-            finally:
-                tracer.kill()
+        return delay_fsyncs(process, 3600.0)
 
     @contextlib.contextmanager
     def _hold_session(self, *statements: str, final_statements: tuple[str, ...] = ()) -> Iterator[None]:
