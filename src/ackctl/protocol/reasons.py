@@ -365,6 +365,17 @@ class GateClosed(Reason, frozen=True):
         )
 
 
+class PrimaryDiskSlow(Reason, frozen=True):
+    message_template = (
+        "each write to the disk of primary {instance} is slow, but no switchover starts: {cause}"
+    )
+    action_template = "check the volumes of host {host}, or run `ackctl switchover {cluster}`"
+    cluster: str
+    instance: str
+    host: str
+    cause: str
+
+
 class RemovalHeld(Reason, frozen=True):
     message_template = "{instance} stays until enough other replicas are caught up and acking"
     instance: str

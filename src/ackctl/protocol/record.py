@@ -284,6 +284,8 @@ class Switchover(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     gated_at: float | None = None
     is_automatic: bool = False
     """The planner has started it, for a replacement or a restart."""
+    is_for_slow_disk: bool | UnsetType = UNSET
+    """The planner has started it, to a replica on a fast disk. `switchover_window` does not apply."""
 
 
 class Rebalance(Struct, frozen=True, kw_only=True, tag=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -443,6 +445,8 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The current barrier was requested in this generation or a later one."""
     failover: Failover | None = None
     switchover: Switchover | None = None
+    slow_disk_switchover_at: float | UnsetType = UNSET
+    """When the last switchover because of a slow disk started."""
     holds: dict[str, float] = {}
     """Until when each replica is held for maintenance."""
     waits_skipped_at: float | None = None

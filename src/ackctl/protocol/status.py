@@ -53,7 +53,7 @@ def _is_degraded(view: ClusterView) -> bool:
     record, primary = view.record, view.primary_observation
     if record.failover or primary is None or not (primary.is_gate_open or record.switchover):
         return True
-    if record.ack_count < min(record.established_ack_count, record.spec.ack_count):
+    if primary.is_disk_slow or record.ack_count < min(record.established_ack_count, record.spec.ack_count):
         return True
     # An added replica or a successor is disconnected until it attaches, which is no degradation.
     is_resizing = record.completed_generation < record.generation or any(

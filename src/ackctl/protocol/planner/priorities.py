@@ -28,6 +28,7 @@ from ackctl.protocol.planner import (
     rotation,
     settings,
     sizing,
+    slow_disk,
     switchover,
     throttle,
     tracking,
@@ -142,6 +143,10 @@ PRIORITIES = (
         "another primary restores writes sooner than any repair below",
         lambda c: isolation.plan_isolated_primary(c.view, c.primary, c.observation),
         is_essential=True,
+    ),
+    Operation(
+        "a slow disk delays every write and every barrier below",
+        lambda c: slow_disk.plan_slow_primary(c.view, c.primary),
     ),
     Operation(
         "a replica that cannot follow must not be attached or counted as an acker",

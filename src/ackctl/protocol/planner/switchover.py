@@ -1,5 +1,7 @@
 """Rule 11: move the primary role without losing a transaction."""
 
+import math
+
 from ackctl.protocol.configuration import PreparationKind, ReplicaRole, WriteMode
 from ackctl.protocol.eligibility import find_setting_differences, may_promote
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position, get_received_position
@@ -62,6 +64,15 @@ def get_switchover_targets(view: ClusterView) -> list[InstanceRecord]:
     ]
 
 
+def is_fast_target(view: ClusterView, replica: InstanceRecord) -> bool:
+    observation = view.get_live_observation(replica)
+    return (
+        observation is not None
+        and observation.is_disk_fast
+        and not (replica.replacement_cause or view.is_lagging(replica))
+    )
+
+
 def _get_preparation_error(view: ClusterView, target: InstanceRecord) -> str | None:
     evidence = view.get_evidence(target)
     return evidence.preparation_error if evidence else None
@@ -89,6 +100,8 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         for replica in get_switchover_targets(view)
         if replica.name == switchover.target or (switchover.target is None and not replica.replacement_cause)
     ]
+    if switchover.is_for_slow_disk:
+        targets = [replica for replica in targets if is_fast_target(view, replica)]
     if wait := _explain_unavailable_replica(view, has_target=bool(targets)):
         yield wait
         return
@@ -102,6 +115,9 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         return
     elapsed = max(0.0, view.now - switchover.requested_at)
     max_lag = min(view.record.spec.max_replica_lag, TARGET_LAG + TARGET_LAG_GROWTH * elapsed)
+    if _has_slow_primary(view) and not any(map(view.is_lagging, targets)):
+        # A barrier cannot bound the lag, because its own commit takes longer.
+        max_lag = math.inf
     # A backup lock on the primary blocks barriers too, so its sessions are examined first.
     if decision := _wait_for_sessions(view, view.primary, PreparationKind.DEMOTION) or check_lag(
         view, targets, 1, max_lag
@@ -170,9 +186,14 @@ def plan_gated_switchover(
     if not may_promote(target) or target.rows.suspicions:
         yield PostponeSwitchover(f"the rows of {target_name} may differ from the primary's")
     yield _plan_handover(view, primary, target)
-    if view.now >= gated_at + TIMEOUTS.switchover:
-        yield AbortSwitchover(f"it did not finish within {TIMEOUTS.switchover:g} s of closing the gate")
-    yield Timer(gated_at + TIMEOUTS.switchover)
+    timeout = TIMEOUTS.slow_disk_switchover if _has_slow_primary(view) else TIMEOUTS.switchover
+    if view.now >= gated_at + timeout:
+        yield AbortSwitchover(f"it did not finish within {timeout:g} s of closing the gate")
+    yield Timer(gated_at + timeout)
+
+
+def _has_slow_primary(view: ClusterView) -> bool:
+    return view.primary_observation is not None and view.primary_observation.is_disk_slow
 
 
 def defer_spare_admissions(view: ClusterView, decisions: Decisions) -> Decisions:

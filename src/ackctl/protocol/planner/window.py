@@ -14,7 +14,8 @@ def confine_switchovers(view: ClusterView, decisions: Decisions) -> Decisions:
         yield from decisions
         return
     # Only an operator who overrides the window requests a switchover outside it.
-    if switchover and (switchover.is_automatic or window.is_open(switchover.requested_at)):
+    is_planned = switchover is not None and not switchover.is_for_slow_disk
+    if switchover and is_planned and (switchover.is_automatic or window.is_open(switchover.requested_at)):
         yield AbortSwitchover(f"switchover_window={text!r} has closed")
     opens_at = window.find_open_time(view.now)
     wait = Wait(AwaitingSwitchoverWindow(view.record.name, format_time(opens_at)), opens_at)

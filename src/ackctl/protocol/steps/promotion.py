@@ -311,6 +311,21 @@ class StartSwitchover(Step, frozen=True):
         return "switchover starts, because the primary is being replaced"
 
 
+class StartSlowDiskSwitchover(Step, frozen=True):
+    instance: str
+
+    @property
+    def kind(self) -> str:
+        return "start_switchover"
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        switchover = Switchover(requested_at=now, is_for_slow_disk=True)
+        return replace(record, switchover=switchover, slow_disk_switchover_at=now)
+
+    def describe(self) -> str:
+        return f"switchover starts, because the disk of {self.instance} is slow"
+
+
 class GateWrites(Step, frozen=True):
     target: str
 

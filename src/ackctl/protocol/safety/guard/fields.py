@@ -60,6 +60,7 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "barrier_generation": STEP,  # Policy
         "failover": STEP | COMMAND | REBUILD,  # Intent
         "switchover": STEP | COMMAND | REBUILD,  # Policy
+        "slow_disk_switchover_at": STEP,  # Policy
         "holds": STEP | COMMAND | REBUILD,  # Policy
         "waits_skipped_at": COMMAND,
         "throttle": STEP | COMMAND,  # Policy
