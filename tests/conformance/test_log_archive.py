@@ -29,13 +29,14 @@ def read_chunks(instance, needed_set):
     return parts
 
 
-async def replay_parts(instance, parts, to_time=None, before_set=EMPTY_GTID_SET):
-    async def iterate_parts():
-        for part in parts:
-            yield part
+async def iterate_parts(parts):
+    for part in parts:
+        yield part
 
+
+async def replay_parts(instance, parts, to_time=None, before_set=EMPTY_GTID_SET):
     await instance.engine.get_transaction_log().replay_parts(
-        iterate_parts(), ReplayLimit(to_time, before_set)
+        iterate_parts(parts), ReplayLimit(to_time, before_set)
     )
     return await read_applied_set(instance)
 
@@ -112,7 +113,6 @@ async def test_mysql_replays_every_kind_of_transaction_encrypted(
         for instance in (primary, restored):
             await instance.engine.initialize(is_first_copy=True)
             await instance.start_process()
-        server_id = await primary.execute_as_root("SELECT @@server_id")
         await primary.promote(None)
         initial_set = await read_applied_set(primary)
         for statement in STATEMENTS:
@@ -126,7 +126,6 @@ async def test_mysql_replays_every_kind_of_transaction_encrypted(
         async with restored.open_root_session() as session:
             assert [row["data"] for row in await session.execute("XA RECOVER")] == ["open"]
             assert not await session.execute("SHOW REPLICA STATUS")
-        assert await restored.execute_as_root("SELECT @@server_id") == server_id
         assert not find_files_with_text(restored.context.data_directory, "clear-card-number")
 
 
@@ -140,3 +139,31 @@ async def test_a_transaction_that_the_applier_refuses_ends_the_replay(mysql_clus
     parts = read_chunks(primary, await read_applied_set(primary) - start_set)
     with pytest.raises(EngineError, match=r"cannot replay .*error 1146"):
         await replay_parts(restored, parts)
+
+
+@pytest.mark.mysql
+async def test_damage_matters_only_where_it_hides_a_needed_transaction(mysql_cluster):
+    (primary,) = await mysql_cluster.start_copies(1)
+    await primary.promote(None)
+    sets = [await read_applied_set(primary)]
+    for key in "abc":
+        await primary.execute_as_root("FLUSH LOCAL BINARY LOGS")
+        assert await primary.write_row(key)
+        sets.append(await read_applied_set(primary))
+    log = primary.engine.get_transaction_log()
+    with log.list_paths()[-2].open("r+b") as file:
+        log.read_header(file)
+        file.write(bytes(19))
+    assert any(read_chunks(primary, sets[3] - sets[2]))
+    with pytest.raises(MissingLogError, match=f"the log lacks {sets[2] - sets[1]}"):
+        read_chunks(primary, sets[3] - sets[1])
+
+
+@pytest.mark.mysql
+async def test_a_transaction_that_the_applier_never_gets_ends_the_replay(mysql_cluster, monkeypatch):
+    (restored,) = await mysql_cluster.start_copies(1)
+    monkeypatch.setattr(replay, "MAX_IDLE_POLL_COUNT", 5)
+    limit = ReplayLimit(None, EMPTY_GTID_SET)
+    limit.admit_transaction(str(uuid.uuid4()), 1, 0.0)
+    with pytest.raises(EngineError, match="without applying"):
+        await restored.engine.get_transaction_log().replay_parts(iterate_parts([]), limit)

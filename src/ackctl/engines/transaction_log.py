@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -71,19 +71,6 @@ class ReplayLimit:
         return not self.is_reached
 
 
-def create_membership_test(gtid_set: GtidSet) -> Callable[[str, int], bool]:
-    """Return a test that is faster than `in` if each origin has few intervals."""
-    intervals_by_origin = dict(gtid_set.entries)
-
-    def contains_gtid(origin: str, number: int) -> bool:
-        for first, last in intervals_by_origin.get(origin, ()):
-            if number <= last:
-                return number >= first
-        return False
-
-    return contains_gtid
-
-
 class TransactionLog(ABC):
     """Reads need no process, and block on the disk."""
 
@@ -134,8 +121,13 @@ class TransactionLog(ABC):
                 if missing_set := self.read_header(file) & needed_set:
                     raise MissingLogError(f"the log lacks {missing_set}")
                 cursor = LogCursor(cursor.file_name, file.tell())
-            if chunk := self.scan_file(file, cursor, needed_set):
-                return chunk
+            try:
+                if chunk := self.scan_file(file, cursor, needed_set):
+                    return chunk
+            except MissingLogError:
+                # The next file's header tells whether the damage hides a needed transaction.
+                if len(paths) == 1:
+                    raise
         if cursor.pending_size or len(paths) == 1:
             raise MissingLogError(f"the log lacks {needed_set or 'the end of a transaction'}")
         return LogChunk(LogCursor(paths[1].name))

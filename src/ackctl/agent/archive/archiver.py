@@ -148,9 +148,12 @@ class Archiver:
         await self._begin_run(repository, 0, AcknowledgedSet(start_set, 0.0, acknowledged.version))
 
     async def _begin_run(self, repository: Repository, number: int, start: AcknowledgedSet) -> None:
-        end_time = max(start.time, self._last.end_time if self._last else 0.0)
         segment = Segment(
-            number=number, run_number=number, version=start.version, end_set=start.gtid_set, end_time=end_time
+            number=number,
+            run_number=number,
+            version=start.version,
+            end_set=start.gtid_set,
+            end_time=start.time,
         )
         await SegmentUpload(repository, number).commit_segment(segment)
         self._last = segment
@@ -169,14 +172,14 @@ class Archiver:
                 break
             await upload.add_chunk(chunk.data)
             gtid_set, needed_set = gtid_set | chunk.gtid_set, needed_set - chunk.gtid_set
-            end_time, pending_size = max(end_time, chunk.last_commit_time), chunk.cursor.pending_size
+            end_time, pending_size = chunk.last_commit_time or end_time, chunk.cursor.pending_size
         segment = Segment(
             number=last.number + 1,
             run_number=last.run_number,
             version=acknowledged.version,
             gtid_set=gtid_set,
             end_set=last.end_set | gtid_set,
-            end_time=end_time if needed_set else max(end_time, acknowledged.time),
+            end_time=end_time if needed_set else acknowledged.time,
         )
         await upload.commit_segment(segment)
         self._last = segment

@@ -11,6 +11,7 @@ from ackctl.backup.errors import InvalidObjectError, ObjectNotFoundError
 from ackctl.backup.layout import BACKUPS_DIRECTORY
 from ackctl.backup.manifest import read_manifest
 from ackctl.backup.repository import Repository
+from ackctl.config.spec import BackupSpec
 from ackctl.protocol.archive import Segment, find_restorable_start
 from ackctl.protocol.archive_status import ArchiveStatus
 
@@ -61,20 +62,26 @@ class ArchiveMaintenance:
         interval = min(MAX_POLL_INTERVAL, spec.retention / 10) if is_restorable else 0.0
         if time.monotonic() >= self._polled_at + max(MIN_POLL_INTERVAL, interval):
             self._polled_at = time.monotonic()
-            self._task = asyncio.create_task(self._run_pass(repository, last, spec.retention))
+            self._task = asyncio.create_task(self._run_pass(repository, last, spec))
 
-    async def _run_pass(self, repository: Repository, last: Segment, retention: float) -> None:
+    async def _run_pass(self, repository: Repository, last: Segment, spec: BackupSpec) -> None:
         catalog = self._get_current_catalog(last)
-        is_due = time.monotonic() >= self._loaded_at + min(MAX_CATALOG_AGE, retention / 10)
+        is_due = time.monotonic() >= self._loaded_at + min(MAX_CATALOG_AGE, spec.retention / 10)
         try:
             if catalog is None or is_due or await _has_new_manifest(repository, catalog):
                 self._catalog = await load_catalog(repository)
-                if await apply_retention(repository, self._catalog, time.time() - retention):
+                if await apply_retention(repository, self._catalog, _get_oldest_time(self._catalog, spec)):
                     self._catalog = await load_catalog(repository)
                 self._loaded_at = time.monotonic()
             self._error = None
         except Exception as error:
             self._error = describe_error(error)
+
+
+def _get_oldest_time(catalog: Catalog, spec: BackupSpec) -> float:
+    """A backup's time is from another host, so a wrong clock here costs at most one `interval` of history."""
+    backup_time = max((backup.finished_at for backup in catalog.backups), default=0.0)
+    return min(time.time(), backup_time + spec.interval) - spec.retention
 
 
 async def _has_new_manifest(repository: Repository, catalog: Catalog) -> bool:

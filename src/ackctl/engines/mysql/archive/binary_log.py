@@ -5,6 +5,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
+from msgspec import Struct
+
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.archive.replay import replay_parts
 from ackctl.engines.mysql.formats import binlog_events as events
@@ -17,13 +19,11 @@ from ackctl.engines.mysql.formats.logged_transactions import (
 from ackctl.engines.mysql.log.export import list_log_files
 from ackctl.engines.transaction_log import (
     CHUNK_SIZE,
-    GtidCollector,
     LogChunk,
     LogCursor,
     MissingLogError,
     ReplayLimit,
     TransactionLog,
-    create_membership_test,
 )
 from ackctl.protocol.gtid import GtidSet
 
@@ -43,6 +43,38 @@ def _read_event(file: BinaryIO, event_type: int) -> bytes:
 def _read_description(file: BinaryIO) -> bytes:
     file.seek(_MAGIC_SIZE)
     return _read_event(file, events.FORMAT_DESCRIPTION)
+
+
+class _Span(Struct):
+    """Adjacent transactions with consecutive numbers."""
+
+    start: int
+    end: int
+    origin: str
+    first: int
+    last: int
+    max_number: int
+    """The last number of the needed interval."""
+
+
+def _find_needed_spans(data: bytes, needed_set: GtidSet) -> tuple[list[_Span], int, float]:
+    """Also return the offset at which the search has ended, and the commit time of the last transaction."""
+    intervals, remaining_count, spans = dict(needed_set.entries), len(needed_set), list[_Span]()
+    span, position, last_time, size = _Span(0, 0, "", 0, 0, 0), 0, 0.0, len(data)
+    for start, end, origin, number, time in iterate_transactions(data):
+        if end > size and spans:
+            break  # Only the first transaction of a chunk is split.
+        position = end
+        if number - 1 == span.last < span.max_number and start == span.end and origin == span.origin:
+            span.end, span.last = end, number
+        elif limit := next((last for first, last in intervals.get(origin, ()) if first <= number <= last), 0):
+            spans.append(span := _Span(start, end, origin, number, number, limit))
+        else:
+            continue
+        remaining_count, last_time = remaining_count - 1, time
+        if not remaining_count:
+            break
+    return spans, position, last_time
 
 
 class BinaryLog(TransactionLog):
@@ -73,26 +105,19 @@ class BinaryLog(TransactionLog):
                 if data
                 else None
             )
-        is_needed, remaining_count = create_membership_test(needed_set), len(needed_set)
-        collector, parts, position, last_time = GtidCollector(), [], 0, 0.0
         try:
-            for start, end, origin, number, time in iterate_transactions(data):
-                if is_needed(origin, number):
-                    if end > len(data) and start:
-                        break  # Only a transaction that exceeds a chunk is split.
-                    collector.add_gtid(origin, number)
-                    parts.append(data[start:end])
-                    remaining_count, last_time = remaining_count - 1, time
-                position = end
-                if not remaining_count:
-                    break
+            spans, position, last_time = _find_needed_spans(data, needed_set)
         except _FORMAT_ERRORS as error:
-            raise MissingLogError(f"{name} is damaged at offset={offset + position}: {error}") from error
-        if not parts:
+            raise MissingLogError(f"{name} is damaged after {offset=}: {error}") from error
+        if not spans:
             return LogChunk(LogCursor(name, offset + position)) if position else None
-        pending_size = max(0, position - len(data)) if len(parts[0]) == len(data) else 0
-        cursor = LogCursor(name, offset + position - pending_size, pending_size)
-        return LogChunk(cursor, b"".join([preamble, *parts]), collector.get_set(), last_time)
+        pending_size = max(0, spans[-1].end - len(data))
+        return LogChunk(
+            LogCursor(name, offset + position - pending_size, pending_size),
+            b"".join([preamble, *(memoryview(data)[span.start : span.end] for span in spans)]),
+            GtidSet.from_intervals((span.origin, span.first, span.last) for span in spans),
+            last_time,
+        )
 
     async def replay_parts(self, parts: AsyncIterator[bytes], limit: ReplayLimit) -> None:
         await replay_parts(self._context, parts, limit)

@@ -9,9 +9,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from ackctl.engines.interface import EngineError, InstanceContext
-from ackctl.engines.mysql.configuration.files import get_server_id
 from ackctl.engines.mysql.connection.credentials import ADMIN_USER
-from ackctl.engines.mysql.connection.sessions import Connector, Session
+from ackctl.engines.mysql.connection.sessions import Connector, Row, Session
 from ackctl.engines.mysql.formats.log_files import append_to_log
 from ackctl.engines.mysql.formats.logged_transactions import iterate_transactions
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
@@ -22,8 +21,7 @@ from ackctl.protocol.gtid import GtidSet
 
 MAX_RELAY_LOG_SIZE = 512 * 1024**2
 POLL_INTERVAL = 0.05
-_REPLAY_SERVER_ID = 2**32 - 2
-"""An applier skips the events with its own server_id, which the archived cluster has used too."""
+MAX_IDLE_POLL_COUNT = 600
 
 
 def _cut_part(part: bytes, pending_size: int, limit: ReplayLimit) -> tuple[bytes, int]:
@@ -39,7 +37,7 @@ async def replay_parts(context: InstanceContext, parts: AsyncIterator[bytes], li
     """A call after an interrupted one repairs what that has left."""
     with contextlib.closing(Connector(context)) as connector:
         session = await connector.open_session(ADMIN_USER)
-        await session.execute("STOP REPLICA; SET GLOBAL server_id = %s", _REPLAY_SERVER_ID)
+        await session.execute("STOP REPLICA")
         path, size, pending_size = await _create_relay_log(session), 0, 0
         async for part in parts:
             part, pending_size = await asyncio.to_thread(_cut_part, part, pending_size, limit)
@@ -52,7 +50,7 @@ async def replay_parts(context: InstanceContext, parts: AsyncIterator[bytes], li
                 await _purge_binary_log(session)
                 path, size = await _create_relay_log(session), 0
         await _apply_relay_log(session, context, path, limit.admitted.get_set())
-        await session.execute("RESET REPLICA ALL; SET GLOBAL server_id = %s", get_server_id(context))
+        await session.execute("RESET REPLICA ALL")
 
 
 async def _create_relay_log(session: Session) -> Path:
@@ -71,6 +69,7 @@ async def _apply_relay_log(session: Session, context: InstanceContext, path: Pat
         "CHANGE REPLICATION SOURCE TO RELAY_LOG_FILE = %s, RELAY_LOG_POS = 4; START REPLICA SQL_THREAD",
         path.name,
     )
+    idle_poll_count, previous_set = 0, None
     while channel := await read_channel(session):
         if gtid_set <= (executed_set := GtidSet.parse(channel["Executed_Gtid_Set"])):
             await session.execute("STOP REPLICA")
@@ -85,8 +84,19 @@ async def _apply_relay_log(session: Session, context: InstanceContext, path: Pat
                 ] or "the applier was stopped"
                 raise EngineError(f"cannot replay {gtid_set - executed_set}: {cause}")
             await session.execute("START REPLICA SQL_THREAD")
+        is_idle = executed_set == previous_set and await _is_applier_idle(session, channel)
+        idle_poll_count, previous_set = idle_poll_count + 1 if is_idle else 0, executed_set
+        if idle_poll_count >= MAX_IDLE_POLL_COUNT:
+            raise EngineError(
+                f"the applier has read the archived log without applying {gtid_set - executed_set}"
+            )
         await asyncio.sleep(POLL_INTERVAL)
     raise EngineError("the replay's replication channel was removed")
+
+
+async def _is_applier_idle(session: Session, channel: Row) -> bool:
+    has_read_log = "has read all relay log" in (channel["Replica_SQL_Running_State"] or "")
+    return has_read_log and not await session.read_value("SELECT @@global.gtid_owned")
 
 
 async def _purge_binary_log(session: Session) -> None:

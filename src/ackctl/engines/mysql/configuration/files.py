@@ -309,10 +309,6 @@ def renew_server_uuid(context: InstanceContext) -> None:
     write_private_file(path, text, is_durable=True)
 
 
-def get_server_id(context: InstanceContext) -> int:
-    return SERVER_ID_OFFSET + get_instance_number(context, context.instance)
-
-
 def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
     """These override the user's options."""
     imported_server = load_imported_server(context.runtime_directory)
@@ -320,7 +316,7 @@ def _get_fixed_options(context: InstanceContext) -> dict[str, object]:
         "bind_address": context.bind_host,
         "port": context.port,
         "pid_file": context.runtime_directory.absolute() / "server.pid",
-        "server_id": get_server_id(context),
+        "server_id": SERVER_ID_OFFSET + get_instance_number(context, context.instance),
         "replica_net_timeout": round(TIMEOUTS.replication),
         "relay_log_purge": "ON",
         "clone_ssl_ca": get_authority_path(context),
