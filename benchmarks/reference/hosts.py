@@ -168,6 +168,11 @@ class Host:
             command = [sys.executable, "-m", "benchmarks.reference.cpu_load", core, share, mode]
             subprocess.Popen(self.wrap_command(command))
 
+    def start_memory_load(self, process_count: int, duration: float) -> None:
+        command = [sys.executable, "-m", "benchmarks.reference.memory_load", duration]
+        for _ in range(process_count):
+            subprocess.Popen(self.wrap_command(command))
+
     def disconnect_and_kill(self) -> None:
         """No peer gets a RST. Unlike in a power loss, the page cache survives."""
         run_commands(f"ip link set {self.name} nomaster")

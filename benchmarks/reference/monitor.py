@@ -27,7 +27,7 @@ _PROCESS_KINDS = {
     "agent": r"ackctl agent",
     "controller": r"ackctl controller|ackctl\.store",
     "load": r"ackctl\.lab\.load",
-    "emulation": r"queue_disk|cpu_load",
+    "emulation": r"queue_disk|cpu_load|memory_load",
     "checker": r"benchmarks\.reference",
 }
 

@@ -69,6 +69,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     buffer_pool_size: Positive = 4096
     redo_capacity: Positive = 2048
+    neighbor_redo_capacity: Positive = 128
+    """InnoDB's first flush, at a tenth of this, is a burst. It must happen during the warm-up."""
     io_capacity: Annotated[int, Meta(ge=0)] = 0
     """0 keeps MySQL's default `innodb_io_capacity`."""
     reduces_footprint: bool = False
@@ -77,6 +79,8 @@ class Parameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     warm_up_duration: NonNegative = 20
     baseline_duration: Positive = 30
     control_duration: Positive = 60
+    contention_core_count: Annotated[int, Meta(ge=0)] = 0
+    """During `control`, this many cores of each recipient host compress memory, as a relay's workers do."""
     timeout: Positive = 240
     """The load stops this long after the command, even if the cluster is not ready."""
     verifies_rows: bool = False
@@ -128,6 +132,7 @@ SIZES: dict[str, dict[str, Any]] = {
         "short_core_count": 1,
         "buffer_pool_size": 256,
         "redo_capacity": 128,
+        "neighbor_redo_capacity": 32,
         "reduces_footprint": True,
         "warm_up_duration": 5,
         "baseline_duration": 15,
@@ -160,6 +165,7 @@ _PEAK_CASES = {
 }
 CASES: dict[str, dict[str, Any]] = {
     **{operation: {"operation": operation} for operation in get_args(Operation)},
+    "contention": {"operation": "control", "contention_core_count": 3, "neighbors": "donor"},
     "grow-to-8": {"replicas": 8},
     "copy-at-real-cap": _DEFAULT_CLONE_RATE | {"row_rate": 0, "neighbors": "none"},
     "incompressible": {"workload": "incompressible"},

@@ -154,6 +154,8 @@ class Run:
             donor_address = next(item["address"] for item in instances if item["host"] == "host-2")
             stock_recipient.clone_instance(donor_address, parameters.clone_rate * MB, parameters.timeout)
         elif parameters.operation == "control":
+            for host in (item for item in self._hosts.values() if item.side == "recipient"):
+                host.start_memory_load(parameters.contention_core_count, parameters.control_duration)
             time.sleep(parameters.control_duration)
         if parameters.operation in ("control", "stock_clone"):
             recording.ready_at = time.monotonic()

@@ -77,7 +77,8 @@ def create_spec(cluster: Cluster, parameters: Parameters) -> dict[str, Any]:
     options = dict(SMALL_FOOTPRINT_OPTIONS if cluster.is_neighbor or parameters.reduces_footprint else {})
     divisor = 4 if cluster.is_neighbor else 1
     options["innodb_buffer_pool_size"] = f"{parameters.buffer_pool_size / divisor:.0f}M"
-    options["innodb_redo_log_capacity"] = f"{parameters.redo_capacity / divisor:.0f}M"
+    redo_capacity = parameters.neighbor_redo_capacity if cluster.is_neighbor else parameters.redo_capacity
+    options["innodb_redo_log_capacity"] = f"{redo_capacity:.0f}M"
     if parameters.io_capacity:
         options["innodb_io_capacity"], options["innodb_io_capacity_max"] = map(str, parameters.io_capacities)
     return {
