@@ -43,6 +43,8 @@ class Priority(IntEnum):
     URGENT = 0
     """An operation on a cluster is blocked until the job ends."""
     NORMAL = 1
+    BACKGROUND = 2
+    """No operation waits for the job, so it gets what the others leave."""
 
 
 class Direction(Enum):
