@@ -102,5 +102,6 @@ def check_raise_lag(view: ClusterView, replicas: Sequence[InstanceRecord], ack_c
         return check_lag(view, others, required_count - len(group) + len(others), record.spec.max_replica_lag)
 
     added = [replica for replica in replicas if replica.added_generation > record.completed_generation]
-    ackers = list(filter(view.is_ack_eligible, replicas))
+    # An acker that is being replaced can keep its successor on standby until K has risen.
+    ackers = view.get_ready_ackers() if view.standby_names else list(filter(view.is_ack_eligible, replicas))
     return check_replicas(added, len(added)) or check_replicas(ackers, ack_count)
