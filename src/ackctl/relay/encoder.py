@@ -35,7 +35,7 @@ DELTA_WINDOW = 48
 MAX_DELTA_WINDOW_SIZE = 48 * 1024**2
 """Blocks between the donor and the link. The source holds them, and each member holds their basis pages."""
 MAX_DATA_RATE_FACTOR = 16
-"""The donor is read at up to this multiple of the link's limit, so commit latency also bounds its disk."""
+"""The donor is read at up to this multiple of the link's limit, so a grant also bounds its disk."""
 READ_BURST_DURATION = 0.05
 FAILURES_PER_SKIP = 16
 MAX_SKIP_COUNT = 31
@@ -43,7 +43,7 @@ MAX_SKIP_COUNT = 31
 
 class FrameSink(Protocol):
     def get_max_rate(self) -> float:
-        """Return the bytes per second that the cap and commit latency permit on the link."""
+        """Return the bytes per second that the cap and the grants permit on the link."""
 
     def append_frame(self, frame: bytes) -> None: ...
 

@@ -17,6 +17,7 @@ from ackctl.config.mysql_options import (
     UNLIMITED_CONNECTIONS,
     is_option_enabled,
     is_option_permitted,
+    needs_keyring,
     normalize_option_name,
     remove_refused_values,
     validate_stored_options,
@@ -106,6 +107,12 @@ DEFAULT_OPTIONS = {
 DEFAULT_REDO_CAPACITY = str(2 * 1024**3)
 """A donor stalls and aborts its clone when the redo archiver falls this far behind. MySQL's is 100 MiB."""
 _REDO_SIZING_OPTIONS = {"innodb_redo_log_capacity", "innodb_log_file_size", "innodb_dedicated_server"}
+
+_ENCRYPTED_FLUSH_OPTIONS = {"loose_innodb_doublewrite_pages": "16"}
+"""InnoDB has 128 buffers for encrypted writes, and yields the CPU 384 times for each page beyond them.
+
+By default each page cleaner writes 128 pages at once (journal/decisions/after-the-copy.md).
+"""
 
 _EMPTY_RECIPIENT_OPTIONS = {
     "max_allowed_packet": "64M",
@@ -259,11 +266,23 @@ def ensure_login_files(context: InstanceContext, administrator: str) -> None:
         _write_login_files(context, administrator)
 
 
+def _get_flush_options(context: InstanceContext, *, is_initialization: bool) -> dict[str, str]:
+    """A start with fewer pages truncates the doublewrite files before it repairs torn pages from them."""
+    if is_initialization:
+        return _ENCRYPTED_FLUSH_OPTIONS if needs_keyring(get_user_options(context)) else {}
+    with contextlib.suppress(FileNotFoundError):
+        if read_started_options(context).items() >= _ENCRYPTED_FLUSH_OPTIONS.items():
+            return _ENCRYPTED_FLUSH_OPTIONS
+    return {}
+
+
 def _write_server_files(context: InstanceContext, script: str, fixed_options: Mapping[str, object]) -> None:
     directory = context.runtime_directory.absolute()
     write_credential_files(context)
-    tuning_options = get_default_options(context) | get_user_options(context)
-    if "plugin_load" not in fixed_options:
+    is_initialization = "plugin_load" not in fixed_options
+    flush_options = _get_flush_options(context, is_initialization=is_initialization)
+    tuning_options = get_default_options(context) | flush_options | get_user_options(context)
+    if is_initialization:
         # Initialization loads no plugin, so it must ignore their options. The start reports unknown ones.
         tuning_options = {
             f"loose_{name.removeprefix('loose_')}": value for name, value in tuning_options.items()
@@ -390,6 +409,7 @@ def find_changed_options(context: InstanceContext) -> dict[str, str | None]:
     fixed_names |= temporary_tablespaces.list_own_options(started_options)
     options = get_user_options(context)
     defaults = get_default_options(context) | {
+        **_ENCRYPTED_FLUSH_OPTIONS,
         "ssl_cert": str(directory / CERTIFICATE_NAME),
         "ssl_key": str(directory / KEY_NAME),
     }
