@@ -47,3 +47,23 @@ It is unset without a limit, so no other primary gets a new version for it.
 
 The rate's 10 s window also included the time for which an applier had stopped. The rate then fell toward zero, and the limit on commits with it.
 An applier with an error now reports no backlog, and one without progress for 1 s reports no rate.
+
+## The shortest backlog bounds nothing
+
+One failover under `max_failover_lag` took 74 s. Its logs were gone, so the cause is inferred from rule 9. A candidate must hold every acknowledged write, and when the
+primary dies while it sends, any acker can be the only one with the last commit. A relay log cannot serve another replica, so the failover then waits for that acker's whole backlog.
+Flow control and the estimate followed the shortest backlog, and let the others grow without a limit. The first measurement had missed it, because its two replicas were equally slow.
+
+| Option | Result |
+|---|---|
+| Remove a slow replica from the ackers | If it is ahead, it cannot follow the new primary. Without a spare, writes would then wait for a clone. |
+| Send the last commits from its relay log to the fastest replica | The best bound, but a new source of data in a failover. Not built. |
+| Follow the longest backlog | A replica with a failing disk would throttle payments to its own rate. |
+| **Follow each acker that has half of the best one's rate** | A faulty replica can still prolong a failover, so the estimate and its alert count it. |
+
+A replica without a backlog does not show its limit. The controller therefore remembers the highest mean commit rate since all replicas last had a backlog.
+
+## Switchovers and releases
+
+Both need a lag within `max_replica_lag` (2 s), while the delay held the backlog at 70% of `max_failover_lag`, so they waited for the end of the peak.
+The primary's configuration already shows both, and its agent now aims for no backlog meanwhile. Once that has drained, commits get the full apply rate again.

@@ -12,7 +12,7 @@ from ackctl.protocol import commands
 from ackctl.protocol.backlog import Backlog, select_failover_backlogs
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityKind, ActivitySample
-from ackctl.protocol.node.flow_control import compute_next_delay, compute_rate_limit
+from ackctl.protocol.node.flow_control import compute_best_rate, compute_next_delay, compute_rate_limit
 from ackctl.protocol.verification import VerificationState
 from tests.protocol.test_verification import ComparedCluster
 
@@ -31,7 +31,8 @@ def simulate_peak(demand, connection_count, max_failover_lag, backlog_seconds=0.
         commit_rate = min(demand, connection_count / (COMMIT_DURATION + delay))
         backlog_seconds = max(0.0, backlog_seconds + STEP * (commit_rate / APPLY_RATE - 1))
         reports.append(Backlog(backlog_seconds, APPLY_RATE if backlog_seconds else 0.0))
-        delay = compute_next_delay(delay, commit_rate, compute_rate_limit([reports[0]], max_failover_lag), 1)
+        rate_limit = compute_rate_limit([reports[0]], max_failover_lag, APPLY_RATE)
+        delay = compute_next_delay(delay, commit_rate, rate_limit, 1)
         steps.append((backlog_seconds, commit_rate, delay))
     return steps
 
@@ -59,10 +60,21 @@ def test_delay_stays_far_below_commit_timeout():
     assert compute_next_delay(0.2, 20_000, 100, commit_timeout=0.1) == 0.025
 
 
-@pytest.mark.parametrize("backlogs", [[], [Backlog(600)], [Backlog(0.1), Backlog(600, APPLY_RATE)]])
-def test_no_limit_without_reports_or_with_a_blocked_or_current_replica(backlogs):
-    assert compute_rate_limit(backlogs, 10) == math.inf
+@pytest.mark.parametrize("backlogs", [[], [Backlog(600)], [Backlog(0.1), Backlog(600, APPLY_RATE / 3)]])
+def test_no_limit_without_reports_or_for_a_blocked_or_faulty_replica(backlogs):
+    assert compute_rate_limit(backlogs, 10, APPLY_RATE) == math.inf
     assert compute_next_delay(0.001, 20_000, math.inf, 1) == 0
+
+
+@pytest.mark.parametrize("other", [Backlog(0.1), Backlog(5, APPLY_RATE), Backlog(600)])
+def test_slower_acker_sets_the_limit(other):
+    assert compute_rate_limit([other, Backlog(7, 4000)], 10, APPLY_RATE) == 4000
+
+
+def test_best_rate_is_kept_while_the_best_replica_has_no_backlog():
+    assert compute_best_rate(6000, [Backlog(0), Backlog(9, 100)], mean_commit_rate=100) == 6000
+    assert compute_best_rate(6000, [Backlog(0), Backlog(9, 100)], mean_commit_rate=7000) == 7000
+    assert compute_best_rate(6000, [Backlog(3, 900), Backlog(9, 800)], mean_commit_rate=7000) == 900
 
 
 def test_replica_whose_receiver_is_behind_is_no_candidate():

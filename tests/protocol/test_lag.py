@@ -3,10 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.controller.monitoring.failover_time import estimate_failover_seconds
 from ackctl.controller.preview.dry_run import ClusterRun
+from ackctl.protocol.backlog import Backlog
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.pacing import Limit, LimitKind
 from ackctl.protocol.status import get_cluster_state
+from ackctl.protocol.view import ClusterView
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 FULL_DATA_SIZE = 2 * 10**12
@@ -181,7 +184,17 @@ def test_plan_warns_if_no_replica_follows_the_primary(lags, apply_rate, is_diver
     )
     while now is not None:
         now = run.advance_cluster(cluster.resources, now)
-    assert ("none can follow" in " ".join(run.create_plan(cluster.resources).warnings)) == is_diverging
+    warnings = " ".join(run.create_plan(cluster.resources).warnings)
+    assert ("none can follow" in warnings) == is_diverging
+    assert ("db-2 cannot follow" in warnings) == (lags == (9, 0))
+
+
+@pytest.mark.parametrize(("backlog", "expected_seconds"), [(Backlog(73, 1500), 74), (Backlog(73), 8)])
+def test_failover_estimate_counts_the_slowest_acker_unless_it_is_blocked(backlog, expected_seconds):
+    cluster = ClusterWithBacklogs()
+    cluster.changes = {"db-2": {"backlog": Backlog(7, 2000)}, "db-3": {"backlog": backlog}}
+    view = ClusterView(cluster.record, cluster.get_observations(), cluster.now)
+    assert estimate_failover_seconds(view) == expected_seconds
 
 
 @pytest.mark.parametrize(

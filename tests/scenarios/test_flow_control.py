@@ -2,9 +2,12 @@
 
 import contextlib
 
+import pytest
+
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from ackctl.sim.faults import call_admin
+from tests.support.scenario import CLUSTER
 
 
 def read_delay(scenario):
@@ -45,3 +48,23 @@ def test_commits_are_delayed_only_with_a_limit_and_a_running_agent(start_scenari
         with scenario.inject(faults.Kill(f"agent:{scenario.primary}")):
             wait_until(lambda: read_delay(scenario) == 0, "the expiry of the delay")
             scenario.wait_for_writes()
+
+
+@pytest.mark.parametrize("engine", ["sim"])
+def test_switchover_completes_under_flow_control(start_scenario):
+    """The load is about 300 transactions/s, and about 100 at the longest delay."""
+    settings = {
+        "sim": {"data_size": "4MiB", "apply_rate": 200},
+        "commit_timeout": "10s",
+        "drain_timeout": "5m",
+    }
+    with (
+        start_scenario(host_count=2, rate=100, replicas=1, max_failover_lag="10s", **settings) as scenario,
+        slow_appliers(scenario),
+    ):
+        (target,) = scenario.replicas
+        scenario.wait_for_status(lambda status: status.commit_delay)
+        scenario.fleet.run_command("switchover", CLUSTER, "--to", target)
+        scenario.wait_for_status(lambda status: status.primary == target)
+        scenario.primary, scenario.replicas = target, (scenario.primary,)
+        scenario.wait_for_writes()

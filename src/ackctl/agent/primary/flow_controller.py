@@ -5,14 +5,16 @@ import math
 
 from ackctl.agent.instance.instance import OPERATION_ERRORS, Instance, describe_error
 from ackctl.protocol.backlog import MAX_REPORT_SKEW, select_failover_backlogs
-from ackctl.protocol.configuration import PrimaryRole, Role
+from ackctl.protocol.configuration import Disposition, PreparationKind, PrimaryRole, Role
 from ackctl.protocol.node.engine_status import EngineStatus
-from ackctl.protocol.node.flow_control import compute_next_delay, compute_rate_limit
+from ackctl.protocol.node.flow_control import compute_best_rate, compute_next_delay, compute_rate_limit
 
 MIN_SAMPLE_DURATION = 0.25
 MIN_SAMPLE_GROUP_COUNT = 4
 """Delayed commits arrive in bursts, so a shorter sample would not show their rate."""
 MAX_RATE_DECAY = 0.9
+MEAN_RATE_WEIGHT = 0.1
+"""Of each sample. A replica absorbs a short burst without a backlog, which must not count as its rate."""
 NOTICE_INTERVAL = 600.0
 
 
@@ -26,6 +28,7 @@ class FlowController:
         """The time and the commit count at the last decision."""
         self._peak_rate = 0.0
         """A replica that reports an older set must stay a candidate while the commit rate falls."""
+        self._mean_rate = self._best_rate = 0.0
         self._reported_at = -math.inf
 
     def get_warnings(self) -> tuple[str, ...]:
@@ -55,7 +58,10 @@ class FlowController:
             and progress.backlog
         )
         backlogs = select_failover_backlogs(ackers, status.applied_set, self._peak_rate)
-        rate_limit = compute_rate_limit(backlogs, role.max_failover_lag)
+        self._mean_rate += MEAN_RATE_WEIGHT * (commit_rate - self._mean_rate)
+        self._best_rate = compute_best_rate(self._best_rate, backlogs, self._mean_rate)
+        max_lag = 0.0 if self._needs_current_replicas() else role.max_failover_lag
+        rate_limit = compute_rate_limit(backlogs, max_lag, self._best_rate)
         delay = compute_next_delay(self.delay, commit_rate, rate_limit, role.commit_timeout)
         if delay and self.delay and now - self._reported_at >= NOTICE_INTERVAL:
             self._reported_at = now
@@ -69,6 +75,12 @@ class FlowController:
     def cancel_change(self) -> None:
         if self._task:
             self._task.cancel()
+
+    def _needs_current_replicas(self) -> bool:
+        """A switchover and a release wait for a lag within `max_replica_lag`."""
+        configuration = self._instance.configuration
+        is_demoted = configuration.preparation and configuration.preparation.kind is PreparationKind.DEMOTION
+        return bool(is_demoted) or configuration.disposition is Disposition.RELEASE
 
     def _start_change(self, delay: float) -> None:
         if not delay:

@@ -7,7 +7,11 @@ from ackctl.protocol.view import ClusterView
 RATE_TOLERANCE = 1.1
 """The rates are from different seconds."""
 
-_ADVICE = "new replicas will lag too after their catch-up; reduce the write load or use faster hosts"
+_ADVICE = "new replicas can lag too after their catch-up; reduce the write load or use faster hosts"
+
+
+def _get_lag(observation: Observation) -> float:
+    return observation.lag_seconds or 0.0
 
 
 def _get_apply_rate(observation: Observation) -> float:
@@ -26,19 +30,32 @@ def find_divergence(view: ClusterView) -> str | None:
     ]
     if not observations or (primary := view.primary_observation) is None:
         return None
-    lag = min(observation.lag_seconds or 0.0 for observation in observations)
-    apply_rate = max(map(_get_apply_rate, observations))
     if primary.commit_delay:
+        slowest = max(observations, key=_get_lag)
         return (
-            f"the load exceeds the {apply_rate:.0f} transactions/s that the fastest replica applies, so "
-            f"max_failover_lag delays each commit by {primary.commit_delay * 1000:.0f}ms; {_ADVICE}"
+            f"max_failover_lag delays each commit by {primary.commit_delay * 1000:.0f}ms, because "
+            f"{slowest.instance} lags by {_get_lag(slowest):.0f}s and applies "
+            f"{_get_apply_rate(slowest):.0f} transactions/s; {_ADVICE}"
         )
-    if lag <= view.record.spec.max_replica_lag or apply_rate > primary.apply_rate * RATE_TOLERANCE:
+    outpaced = [
+        observation
+        for observation in observations
+        if _get_lag(observation) > view.record.spec.max_replica_lag
+        and _get_apply_rate(observation) < primary.apply_rate * RATE_TOLERANCE
+    ]
+    if not outpaced:
         return None
+    lag, apply_rate = min(map(_get_lag, outpaced)), max(map(_get_apply_rate, outpaced))
     failover_seconds = estimate_failover_seconds(view)
+    failover_text = f"; a failover could take about {failover_seconds:.0f}s" if failover_seconds else ""
+    if len(outpaced) < len(observations):
+        return (
+            f"{', '.join(item.instance for item in outpaced)} cannot follow the primary's "
+            f"{primary.apply_rate:.0f} transactions/s, with a lag of at least {lag:.0f}s at "
+            f"{apply_rate:.0f}/s{failover_text}; reduce the write load or replace each such replica"
+        )
     return (
         f"the replicas lag by at least {lag:.0f}s, and none can follow: the primary commits "
-        f"{primary.apply_rate:.0f} transactions/s, and the fastest applies {apply_rate:.0f}/s; "
-        + (f"a failover would take about {failover_seconds:.0f}s; " if failover_seconds else "")
-        + _ADVICE
+        f"{primary.apply_rate:.0f} transactions/s, and the fastest applies {apply_rate:.0f}/s"
+        f"{failover_text}; {_ADVICE}"
     )
