@@ -34,6 +34,8 @@ from benchmarks.mysql_apply import WORKLOADS, create_member, execute_as_root, pr
 TURN_DURATION, RAMP_DURATION, PROBE_INTERVAL = 1.0, 0.1, 0.002
 MAX_POOL_SIZE = 256 * 1024**2
 CHECKSUM_QUERY = "CHECKSUM TABLE app.account, app.entry"
+NO_LOG_THREADS = "innodb_log_writer_threads = OFF"
+NO_SYNCS = "sync_binlog = 0, innodb_flush_log_at_trx_commit = 2"
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,8 @@ class Variant:
     is_gtid_only: bool = False
     is_guarded: bool = True
     reads_ahead: bool = False
+    settings: str = ""
+    """Assignments of global variables, which replace the driver's."""
 
 
 class Turn(NamedTuple):
@@ -61,6 +65,10 @@ VARIANTS = {
     "gtid_only": Variant(is_gtid_only=True),
     "read_ahead": Variant(reads_ahead=True),
     "unguarded": Variant(is_guarded=False),
+    "no_log_threads": Variant(settings=NO_LOG_THREADS),
+    "release_0_5": Variant(is_guarded=False, settings=NO_LOG_THREADS),
+    "unsynced": Variant(worker_count=16, settings=NO_SYNCS),
+    "unsynced_real_time": Variant(worker_count=16, policy=os.SCHED_RR, settings=NO_SYNCS),
 }
 
 
@@ -99,6 +107,8 @@ def find_server(member: Member) -> psutil.Process:
 async def start_applier(replica: Member, variant: Variant) -> None:
     query = "SELECT COUNT(*) FROM performance_schema.threads WHERE name = 'thread/sql/replica_worker'"
     async with replica.open_root_session() as session:
+        if variant.settings:
+            await session.execute(f"SET GLOBAL {variant.settings}")
         await session.execute("START REPLICA SQL_THREAD")
         while await session.read_value(query) < variant.worker_count:
             await asyncio.sleep(0.01)

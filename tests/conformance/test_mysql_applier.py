@@ -238,7 +238,7 @@ async def test_backlog_tuning_keeps_syncs_and_commit_order_and_ends(mysql_cluste
         await lock_holder.execute("LOCK TABLES app.items READ LOCAL")
         assert await primary.write_row("first") and await primary.write_row("second")
         await wait_until(read_settings, lambda settings: settings[1] == {os.SCHED_BATCH})
-        # Without log writer threads, a large transaction can deadlock the checkpointer.
+        # Without log writer threads, a large transaction can fill this small redo log and deadlock it.
         assert await read_settings() == (1, {os.SCHED_BATCH})
         if end == "timeout":
             monkeypatch.setattr("ackctl.engines.mysql.replica.backlog_tuning.HOLD_DURATION", 0.0)

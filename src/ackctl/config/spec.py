@@ -121,7 +121,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     max_failover_lag: Annotated[
         float | UnsetType,
         Meta(
-            description="The primary delays commits so that one replica can apply its backlog in this "
+            description="The primary delays commits so that each acker can apply its backlog in this "
             "duration. The default is none."
         ),
     ] = UNSET

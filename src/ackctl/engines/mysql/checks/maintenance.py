@@ -92,7 +92,7 @@ class Maintenance:
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
         self.buffer_pool = BufferPool(context, session)
-        self.backlog_tuner = BacklogTuner(session, process.find_process)
+        self.backlog_tuner = BacklogTuner(session, process, context.runtime_directory)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)
         self.tablespaces = TablespaceCheck(context, connector, process)

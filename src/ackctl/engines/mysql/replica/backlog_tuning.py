@@ -3,17 +3,19 @@
 journal/decisions/fast-catch-up.md and journal/decisions/serving-applier.md have the measurements.
 """
 
+import asyncio
 import contextlib
 import math
 import os
 import time
-from collections.abc import Callable
-
-import psutil
+from pathlib import Path
 
 from ackctl.engines.mysql.configuration.files import LOG_WRITER_THREADS
 from ackctl.engines.mysql.connection.sessions import SerialSession, Session
 from ackctl.engines.mysql.replica.thread_scheduling import MIN_REAL_TIME_CORE_COUNT, schedule_threads
+from ackctl.engines.mysql.server.process import ServerProcess
+from ackctl.engines.mysql.syscall_guard import log_writer_threads
+from ackctl.engines.mysql.syscall_guard.settings import LOG_THREADS_OFF_NAME
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.node.engine_status import EngineStatus
 
@@ -23,14 +25,18 @@ HOLD_DURATION = 60.0
 """Seconds after the last backlog, so that an applier near its limit keeps the settings."""
 MIN_REAL_TIME_PROGRESS = 500
 """Transactions between two statuses. Only many short ones gain from a real-time policy."""
+MIN_REDO_CAPACITY = 1024**3
+"""Bytes. A smaller redo log could fill between two checks of the guard, so it keeps its writer threads."""
+MAX_INITIAL_REDO_USAGE = 0.8 * log_writer_threads.MAX_REDO_USAGE
 
 
 class BacklogTuner:
     """Valid for one run of the server."""
 
-    def __init__(self, session: SerialSession, find_process: Callable[[], psutil.Process | None]) -> None:
+    def __init__(self, session: SerialSession, process: ServerProcess, runtime_directory: Path) -> None:
         self._session = session
-        self._find_process = find_process
+        self._process = process
+        self._marker_path = runtime_directory / LOG_THREADS_OFF_NAME
         self._needed_until = self._real_time_until = -math.inf
         self._applied_count = math.inf
         self._may_use_real_time = True
@@ -61,14 +67,27 @@ class BacklogTuner:
 
     async def apply_settings(self, session: Session, *, is_tuned: bool) -> None:
         was_tuned, self._is_tuned = self._is_tuned, None
-        if was_tuned is None:
-            # A running server can lack them through an earlier release, or the default of MySQL 9.
+        process = self._process.find_process()
+        if was_tuned is not is_tuned:
+            # A running server can also lack them through an earlier release, or the default of MySQL 9.
             await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
-        if hasattr(os, "SCHED_BATCH") and (process := self._find_process()):
+            await asyncio.to_thread(self._marker_path.unlink, missing_ok=True)
+        if is_tuned and process and self._process.guard.is_current(process.pid):
+            await self._stop_log_threads(session)
+        if hasattr(os, "SCHED_BATCH") and process:
             # The server may have exited, or may have another user.
             with contextlib.suppress(OSError):
                 await self._schedule_workers(session, process.pid, is_tuned=is_tuned)
         self._is_tuned = is_tuned
+
+    async def _stop_log_threads(self, session: Session) -> None:
+        """The guard starts them again before the redo log is full."""
+        rows = await session.execute(log_writer_threads.REDO_STATE_QUERY)
+        state = log_writer_threads.parse_redo_state((row["name"], row["value"]) for row in rows)
+        has_headroom = state.capacity >= MIN_REDO_CAPACITY and state.usage < MAX_INITIAL_REDO_USAGE
+        if state.has_log_threads and has_headroom:
+            await asyncio.to_thread(self._marker_path.touch)
+            await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = OFF")
 
     async def _schedule_workers(self, session: Session, pid: int, *, is_tuned: bool) -> None:
         is_real_time = is_tuned and self._may_use_real_time and time.monotonic() < self._real_time_until

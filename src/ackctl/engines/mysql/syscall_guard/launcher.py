@@ -15,6 +15,7 @@ from ackctl.engines.mysql.syscall_guard.calls import open_descriptor
 from ackctl.engines.mysql.syscall_guard.commit_delay import start_expiry_thread
 from ackctl.engines.mysql.syscall_guard.control import ControlFiles, create_control_files, serve_agent
 from ackctl.engines.mysql.syscall_guard.dispatcher import Dispatcher
+from ackctl.engines.mysql.syscall_guard.log_writer_threads import start_redo_monitor
 from ackctl.engines.mysql.syscall_guard.server import GuardedServer
 from ackctl.engines.mysql.syscall_guard.settings import (
     CHECKED_LOG_NAME,
@@ -74,6 +75,7 @@ def _run_guard(
         dispatcher.start_thread()
         VolumeWatchdog(server).start_thread()
         start_expiry_thread(server)
+        start_redo_monitor(server)
         serve_agent(server, server_pidfd, files, dispatcher)
     finally:
         os._exit(0)

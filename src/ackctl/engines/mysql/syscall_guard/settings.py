@@ -24,7 +24,10 @@ CHECKED_LOG_NAME = "checked-log"
 """A link to the server's descriptor whose syncs are suspended. It dangles while commits are not checked."""
 COMMIT_DELAY_NAME = "commit-delay"
 """A link to the user's own delay. It exists during flow control, and a change of its time renews that."""
+LOG_THREADS_OFF_NAME = "log-writer-threads-off"
+"""It exists while the driver may have turned off innodb_log_writer_threads."""
 FILE_NAMES = (
+    LOG_THREADS_OFF_NAME,
     COMMIT_DELAY_NAME,
     THREAD_FILE_NAME,
     FIFO_NAME,
