@@ -108,6 +108,21 @@ async def test_interrupted_calls_damage_no_transaction(series_cluster):
         assert await replica.read_row(str(index)) == value
 
 
+async def test_repetitions_of_a_call_get_no_threads(mysql_cluster):
+    """The rotation holds a lock that blocks the hook's query, so the hook outlasts many repetitions."""
+    (primary,) = await mysql_cluster.start_members(0, ack_count=None)
+    guard = find_guard(primary)
+    rotation = primary.start_task(primary.execute_as_root("SET GLOBAL binlog_checksum = NONE"))
+    thread_counts = [guard.num_threads()]
+    for _ in range(200):
+        primary.send_signal(signal.SIGSTOP)
+        primary.send_signal(signal.SIGCONT)
+        await asyncio.sleep(0.005)
+        thread_counts.append(guard.num_threads())
+    await get_result(rotation)
+    assert max(thread_counts) < 40
+
+
 async def test_guard_without_privileges_outlives_its_package(mysql_cluster, tmp_path, monkeypatch):
     package_path = tmp_path / "site-packages" / "ackctl"
     shutil.copytree(Path(ackctl.__file__).parent, package_path)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+from collections import deque
 from collections.abc import Callable
 
 from ackctl.engines.mysql.syscall_guard.calls import CreationHook, FileCreation
@@ -47,6 +48,8 @@ class Dispatcher:
         }
         self._lock = threading.Lock()
         self._idle_thread_count = 0
+        self._calls_by_thread: dict[int, deque[SuspendedCall]] = {}
+        """The call that a hook is serving, and then its repetitions."""
 
     def start_thread(self) -> None:
         threading.Thread(target=self._serve_calls, daemon=True).start()
@@ -55,7 +58,7 @@ class Dispatcher:
         try:
             while self._idle_thread_count < _MAX_IDLE_THREAD_COUNT:
                 with contextlib.suppress(CallCancelledError):
-                    self._serve_call(self._receive_call())
+                    self._serve_in_order(self._receive_call())
         except BaseException as error:
             self._server.kill(f"a hook has failed with {error!r}")
 
@@ -67,6 +70,25 @@ class Dispatcher:
         finally:
             with self._lock:
                 self._idle_thread_count -= 1
+
+    def _serve_in_order(self, call: SuspendedCall) -> None:
+        """A signal can repeat `call` faster than a hook ends, so a repetition gets no thread of its own."""
+        with self._lock:
+            if (calls := self._calls_by_thread.get(call.thread_id)) and not calls[-1].is_answered:
+                calls.append(call)
+                return
+            calls = self._calls_by_thread[call.thread_id] = deque([call])
+        while True:
+            with contextlib.suppress(CallCancelledError):
+                if calls[0] is not call:
+                    calls[0].check_pending()
+                self._serve_call(calls[0])
+            with self._lock:
+                calls.popleft()
+                if not calls:
+                    if self._calls_by_thread.get(call.thread_id) is calls:
+                        del self._calls_by_thread[call.thread_id]
+                    return
 
     def _serve_call(self, call: SuspendedCall) -> None:
         if not self._idle_thread_count:
