@@ -2,12 +2,12 @@
 
 import pytest
 
-from tests.support.known_issues import mark_known_issue
+from tests.support.engine_cluster import wait_until
 
 pytestmark = pytest.mark.mysql
 
 
-async def delete_parent_and_child(cluster):
+async def delete_parent_and_child(cluster, *, is_compressed=False):
     """Return the members, and the replica's status once its applier has finished or failed."""
     primary, replica = await cluster.start_members(1, ack_count=None)
     await replica.attach_to(primary)
@@ -19,7 +19,11 @@ async def delete_parent_and_child(cluster):
                 f"FOREIGN KEY (parent) REFERENCES {parent} (id) ON DELETE CASCADE); "
                 f"INSERT INTO {child} VALUES (1, 1), (2, 2)"
             )
-        await session.execute("DELETE p, c FROM p JOIN c ON c.parent = p.id WHERE p.id = 1")
+    await primary.execute_as_root(
+        "SET binlog_transaction_compression = %s; USE app; "
+        "DELETE p, c FROM p JOIN c ON c.parent = p.id WHERE p.id = 1",
+        int(is_compressed),
+    )
     held_set = (await primary.engine.read_status()).held_set
     # While a failed applier ends its workers, their errors are not listed, and START REPLICA does nothing.
     status = await replica.wait_for_status(
@@ -28,10 +32,52 @@ async def delete_parent_and_child(cluster):
     return primary, replica, status
 
 
-@mark_known_issue("MySQL's applier fails with error 1032 for a row that its cascade has deleted")
-async def test_applier_survives_a_multi_table_delete_with_cascades(mysql_cluster):
-    *_, status = await delete_parent_and_child(mysql_cluster)
-    assert status.replication_error is None
+async def wait_for_repair(primary, replica, expected_set=None):
+    """Restart a stopped applier as the agent does, because a pause can exceed the timeout of one repair."""
+    expected_set = expected_set or (await primary.engine.read_status()).held_set
+
+    async def restart_applier():
+        if not (status := await replica.engine.read_status()).is_applier_running:
+            await replica.engine.try_start_applier()
+        return expected_set <= status.applied_set
+
+    await wait_until(restart_applier)
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+async def test_restart_of_the_applier_applies_the_delete_and_suspects_its_tables(series_cluster, is_fenced):
+    primary, replica, _ = await delete_parent_and_child(series_cluster, is_compressed=is_fenced)
+    if is_fenced:
+        await replica.detach()
+    else:
+        assert await replica.engine.try_start_applier()
+    await wait_for_repair(primary, replica)
+    for table in "pcg":
+        assert await replica.execute_as_root(f"SELECT GROUP_CONCAT(id) FROM app.{table}") == "2"
+    assert {"app.p", "app.c"} <= {suspect.table for suspect in replica.engine.suspect_file.suspects}
+    assert await replica.execute_as_root("SELECT @@global.replica_exec_mode") == "STRICT"
+
+
+async def test_row_that_the_next_transaction_misses_still_stops_the_applier(series_cluster):
+    primary, replica, _ = await delete_parent_and_child(series_cluster)
+    repaired_set = (await primary.engine.read_status()).held_set
+    await primary.execute_as_root("SET sql_log_bin = OFF; INSERT INTO app.c VALUES (3, 2)")
+    await primary.execute_as_root("BEGIN; DELETE FROM app.c WHERE id = 3; DELETE FROM app.p; COMMIT")
+    held_set = (await primary.engine.read_status()).held_set
+    await replica.wait_for_status(lambda status: held_set <= status.held_set)
+    await wait_for_repair(primary, replica, repaired_set)
+    for _ in range(2):
+        await replica.engine.try_start_applier()
+        status = await replica.wait_for_status(lambda item: not item.is_applier_running)
+    assert "error 1032" in status.replication_error and not held_set <= status.applied_set
+
+
+async def test_new_connection_ends_an_interrupted_repair(mysql_cluster):
+    (server,) = await mysql_cluster.start_members(0, ack_count=None)
+    await server.execute_as_root("SET GLOBAL replica_exec_mode = IDEMPOTENT")
+    await server.engine.disconnect()
+    await server.engine.connect()
+    assert await server.execute_as_root("SELECT @@global.replica_exec_mode") == "STRICT"
 
 
 async def test_documented_repair_gives_the_replica_the_rows_of_the_primary(series_cluster):

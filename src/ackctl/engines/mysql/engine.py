@@ -74,6 +74,7 @@ from ackctl.engines.mysql.primary.commit_histogram import CommitHistogramReader
 from ackctl.engines.mysql.primary.fallback_control import MysqlFallbackControl
 from ackctl.engines.mysql.primary.markers import MarkerWriter, are_markers
 from ackctl.engines.mysql.replica import (
+    cascading_delete,
     commit_check,
     damaged_relay_log,
     filters,
@@ -259,6 +260,7 @@ class MysqlEngine(Engine):
             await finish_upgrade(session, self.context)
             await asyncio.to_thread(record_program, self.context, self.find_process())
             await remove_statement_channel(session)
+            await cascading_delete.restore_strict_mode(session)
             if cloned_keys.needs_donor_keys(self.context):
                 # The checkpoint waits for the pages that the start has changed, at innodb_io_capacity.
                 await set_load_throttle(session, self.context, is_enabled=False)
@@ -638,6 +640,7 @@ class MysqlEngine(Engine):
     async def set_source(self, address: str | None, *, acking: bool) -> None:
         async with self._connection.control.acquire() as session:
             await self._connection.batch_runner.stop_batches(session)
+            await cascading_delete.apply_cascading_delete(session, self.context, self.suspect_file)
             await replication.set_source(session, self.context, address, acking=acking)
 
     async def set_receiver(self, address: str | None, *, acking: bool) -> None:
@@ -646,6 +649,7 @@ class MysqlEngine(Engine):
 
     async def try_start_applier(self) -> bool:
         async with self._connection.control.acquire() as session:
+            await cascading_delete.apply_cascading_delete(session, self.context, self.suspect_file)
             return await replication.try_start_applier(session, self.context)
 
     async def set_log_retention(self, *, retains_logs: bool) -> None:

@@ -27,7 +27,7 @@ _STATEMENT_PATTERN = re.compile(rf"(?:use {QUOTED_NAME}; )?(?:XA START|XA END|SA
 _PREPARE_PATTERN = re.compile(r"XA PREPARE (X'[0-9a-f]*',X'[0-9a-f]*',[0-9]+)")
 
 
-def _find_next_transaction(
+def find_next_transaction(
     paths: list[Path], keyring_path: Path, start_offset: int, applied_set: GtidSet
 ) -> tuple[str, Path, int] | None:
     """Return the first unapplied GTID, and the file and position after its event. A tag ends the search."""
@@ -68,7 +68,7 @@ async def prepare_empty_branch(session: Session, context: InstanceContext, chann
     # The receiver may be stopped, and must start in any case. The applier then reports its error again.
     with contextlib.suppress(EngineError, OSError, ValueError):
         if transaction := await asyncio.to_thread(
-            _find_next_transaction,
+            find_next_transaction,
             await list_remaining_relay_logs(session, channel),
             context.keyring_path,
             channel["Relay_Log_Pos"],
