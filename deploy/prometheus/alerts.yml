@@ -231,6 +231,35 @@ groups:
         annotations:
           summary: "The rows of {{ $labels.cluster }} cannot be compared; its primary may be damaged"
 
+      - alert: AckctlArchiveBehind
+        # Without writes there is nothing to archive, and another alert fires.
+        expr: >-
+          time() - max by (cluster) (ackctl_cluster_archive_timestamp_seconds) > 60
+          and max by (cluster) (ackctl_cluster_write_gate_open) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The log of {{ $labels.cluster }} is not archived; run: ackctl status {{ $labels.cluster }}"
+
+      - alert: AckctlArchiveGap
+        expr: max by (cluster) (ackctl_cluster_archive_gap) == 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The latest commits of {{ $labels.cluster }} cannot be restored until a backup completes"
+
+      - alert: AckctlBackupOverdue
+        expr: >-
+          time() - max by (cluster) (ackctl_cluster_backup_timestamp_seconds)
+          > 2 * max by (cluster) (ackctl_cluster_backup_interval_seconds)
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.cluster }} has had no backup for two intervals"
+
       - alert: AckctlCertificateExpiring
         expr: min by (certificate) (ackctl_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels:

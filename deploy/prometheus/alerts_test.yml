@@ -343,3 +343,36 @@ tests:
           - exp_labels: { severity: warning, cluster: a }
             exp_annotations: { summary: "A scheduled event of a may not have run; run: ackctl events a" }
       - { eval_time: 62m, alertname: AckctlScheduledEventMissed }
+
+  - name: an old archive, a gap and an old backup alert
+    interval: 1m
+    input_series:
+      - { series: 'ackctl_cluster_archive_timestamp_seconds{cluster="current"}', values: "0+60x10" }
+      - { series: 'ackctl_cluster_archive_timestamp_seconds{cluster="old"}', values: "0x10" }
+      - { series: 'ackctl_cluster_archive_timestamp_seconds{cluster="closed"}', values: "0x10" }
+      - { series: 'ackctl_cluster_write_gate_open{cluster="current"}', values: "1x10" }
+      - { series: 'ackctl_cluster_write_gate_open{cluster="old"}', values: "1x10" }
+      - { series: 'ackctl_cluster_write_gate_open{cluster="closed"}', values: "0x10" }
+      - { series: 'ackctl_cluster_archive_gap{cluster="current"}', values: "1 1 0x8" }
+      - { series: 'ackctl_cluster_archive_gap{cluster="old"}', values: "1x10" }
+      - { series: 'ackctl_cluster_backup_timestamp_seconds{cluster="current"}', values: "0+60x10" }
+      - { series: 'ackctl_cluster_backup_timestamp_seconds{cluster="old"}', values: "0x10" }
+      - { series: 'ackctl_cluster_backup_interval_seconds{cluster="current"}', values: "60x10" }
+      - { series: 'ackctl_cluster_backup_interval_seconds{cluster="old"}', values: "60x10" }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: AckctlArchiveBehind }
+      - eval_time: 4m
+        alertname: AckctlArchiveBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: old }
+            exp_annotations: { summary: "The log of old is not archived; run: ackctl status old" }
+      - eval_time: 6m
+        alertname: AckctlArchiveGap
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: old }
+            exp_annotations: { summary: "The latest commits of old cannot be restored until a backup completes" }
+      - eval_time: 9m
+        alertname: AckctlBackupOverdue
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: old }
+            exp_annotations: { summary: "old has had no backup for two intervals" }

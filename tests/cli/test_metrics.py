@@ -5,7 +5,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest
 
-from ackctl.api.types import ThrottleStatus
+from ackctl.api.archive import ArchiveSummary
+from ackctl.api.types import BackupStatus, ThrottleStatus
+from ackctl.config.spec import BackupSpec
 from ackctl.controller.http.metrics import SnapshotCollector
 from tests.support.api_statuses import FLEET, create_status
 from tests.support.programs import CHECKOUT, find_utility
@@ -21,7 +23,9 @@ def create_registry(fleet=FLEET):
             throttle=ThrottleStatus(mode="suspended", expires_at=2e9),
             estimated_failover_seconds=12.5,
             survives_zone_loss=True,
-            spec=replace(create_status().spec, max_failover_lag=30.0),
+            spec=replace(create_status().spec, max_failover_lag=30.0, backup=BackupSpec(url="file:///b")),
+            backup=BackupStatus(last_finished_at=1e9),
+            archive=ArchiveSummary(archived_until=2e9, restorable_since=1e9),
         ),
         create_status("closed", "degraded", is_gate_open=False, writes="refused"),
         create_status("unobserved", "degraded", is_gate_open=None, writes="unknown", commit_rate=UNSET),

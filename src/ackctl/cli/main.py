@@ -17,6 +17,7 @@ _SECTIONS = {
         "events": "queries.show_events",
         "wait": "queries.wait_for_clusters",
         "hosts": "hosts.show_hosts",
+        "backups": "backups.show_backups",
         "validate": "changes.validate_fleet_file",
         "plan": "changes.plan_fleet",
     },

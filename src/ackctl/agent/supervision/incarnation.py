@@ -58,7 +58,7 @@ from ackctl.agent.timing import (
     align_poll_interval,
     get_wait_poll_interval,
 )
-from ackctl.engines.interface import ApplierMode, EngineError
+from ackctl.engines.interface import ApplierMode, EngineError, get_wall_time
 from ackctl.protocol.archive import advance_ack_evidence
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
@@ -454,7 +454,7 @@ class IncarnationMonitor:
                     instance.ack_evidence,
                     instance.state_file.current.guarantee,
                     status,
-                    time.time() - (now - self._read_at),
+                    get_wall_time() - (now - self._read_at),
                     configuration.version,
                 )
             self._commit_meter = self._commit_meter or CommitMeter()

@@ -67,6 +67,10 @@ class HistoryRequest(Request, frozen=True, kw_only=True):
     duration: Annotated[float, Meta(gt=0, le=12 * 3600)] = 900.0
 
 
+class BackupsRequest(Request, frozen=True, kw_only=True):
+    cluster: Annotated[str, Meta(max_length=2048, description="A name, or with an operator's token a URL.")]
+
+
 class RolloutsRequest(Request, frozen=True, kw_only=True):
     cluster: Annotated[
         Name | None, Meta(description="Selects the rollouts that include this cluster, and lists only it.")

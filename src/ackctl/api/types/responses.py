@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from ackctl.api.archive import ArchiveSummary
 from ackctl.api.rollouts import RolloutStatus
 from ackctl.config.changes import KeyChange
 from ackctl.config.limits import FleetLimits
@@ -295,6 +296,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
         str | None, Meta(description="Why no rows are compared until the next `verify` or promotion.")
     ] = None
     backup: Annotated[BackupStatus | None, Meta(description="None if the spec has no `backup`.")] = None
+    archive: Annotated[ArchiveSummary | None, Meta(description="None if no log is archived.")] = None
     throttle: ThrottleStatus | None = None
     is_throttle_confirmed: Annotated[
         bool, Meta(description="The agents have received `throttle`, or its end.")

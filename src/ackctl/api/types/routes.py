@@ -5,12 +5,14 @@ from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct
 
+from ackctl.api.archive import BackupsResponse
 from ackctl.api.rollouts import RolloutsResponse
 from ackctl.api.types.requests import (
     AdoptRequest,
     AdoptServersRequest,
     ApplyRequest,
     BackupRequest,
+    BackupsRequest,
     CancelRequest,
     CancelRolloutRequest,
     CordonRequest,
@@ -75,6 +77,7 @@ WAIT = Route("GET", "/v1/wait", WaitRequest, WaitResponse, "Wait until clusters 
 EVENTS = Route("GET", "/v1/events", EventsRequest, EventsResponse, "Read or follow the event log")
 HISTORY = Route("GET", "/v1/history", HistoryRequest, HistoryResponse, "Get a cluster's latency history")
 FLEET = Route("GET", "/v1/fleet", Request, FleetResponse, "Get hosts, controllers and clone budgets")
+BACKUPS = Route("GET", "/v1/backups", BackupsRequest, BackupsResponse, "List what can be restored")
 APPLY = Route("POST", "/v1/apply", ApplyRequest, ChangeResponse, "Declare hosts, clusters and limits")
 RESIZE = Route("POST", "/v1/resize", ResizeRequest, ChangeResponse, "Change replica and ack counts")
 REPLACE = Route("POST", "/v1/replace", ReplaceRequest, ChangeResponse, "Replace an instance")
@@ -119,6 +122,7 @@ ROUTES: tuple[Route[Any, Any], ...] = (
     EVENTS,
     HISTORY,
     FLEET,
+    BACKUPS,
     APPLY,
     RESIZE,
     REPLACE,

@@ -9,12 +9,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from ackctl.api import types as api
+from ackctl.api.archive import BackupsResponse
 from ackctl.backup.access import BackupAccess
 from ackctl.config.changes import KeyChange
 from ackctl.config.validation import ValidationError
 from ackctl.controller.agents.client import AgentClient
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.http import log_readers
+from ackctl.controller.http.archive import list_backups
 from ackctl.controller.http.commands import COMMAND_HANDLERS
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.errors import RequestError
@@ -124,6 +126,13 @@ class ChangeService:
         await submission.commit_rollouts()
         results += await transaction.commit_edits([edit for edit in edits if edit.kind == "cluster"])
         return submission.complete_response(api.ChangeResponse(results=tuple(results)))
+
+    async def list_backups(self, request: api.BackupsRequest, *, is_read_only: bool) -> BackupsResponse:
+        await self._cache.catch_up(STORE_TIMEOUT)
+        context = CommandContext(
+            self._cache, self._agents, is_read_only=is_read_only, backup_access=self._backup_access
+        )
+        return await list_backups(context, request.cluster)
 
     async def adopt_servers(self, request: api.AdoptServersRequest, actor: str) -> api.AdoptServersResponse:
         await self._cache.catch_up(STORE_TIMEOUT)

@@ -48,6 +48,26 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         lambda cluster: cluster.verified_at or 0,
     ),
     "verification_failed": ("1 if rows cannot be compared", lambda cluster: bool(cluster.verification_error)),
+    "archive_timestamp_seconds": (
+        "Until when every commit is in the log archive, or 0 if that is unknown",
+        lambda cluster: (cluster.archive.archived_until or 0) if cluster.archive else None,
+    ),
+    "archive_gap": (
+        "1 if the present cannot be restored until a new backup is complete",
+        lambda cluster: cluster.archive.needs_backup if cluster.archive else None,
+    ),
+    "restorable_since_timestamp_seconds": (
+        "The start of the restorable interval that ends with the archive",
+        lambda cluster: cluster.archive.restorable_since if cluster.archive else None,
+    ),
+    "backup_timestamp_seconds": (
+        "When the last complete backup finished",
+        lambda cluster: cluster.backup.last_finished_at if cluster.backup else None,
+    ),
+    "backup_interval_seconds": (
+        "The declared time between backups",
+        lambda cluster: cluster.spec.backup.interval if cluster.spec.backup else None,
+    ),
     "throttle_expiry_timestamp_seconds": (
         "When the operator's throttle ends",
         lambda cluster: cluster.throttle.expires_at if cluster.throttle else None,

@@ -58,6 +58,8 @@ def create_api(
                 return _create_response(await query_handlers[route](request))
             caller = get_caller(http_request)
             actor, is_read_only = caller.identity, caller.role is Role.READ_ONLY
+            if isinstance(request, api.BackupsRequest):
+                return _create_response(await changes.list_backups(request, is_read_only=is_read_only))
             if is_read_only:
                 require_dry_run(route, request)
             if isinstance(request, api.ResumeReaderRequest):
