@@ -1,7 +1,12 @@
 """Base backups and restores of running clusters."""
 
+import asyncio
 import shutil
 
+from ackctl.backup.access import BackupAccess
+from ackctl.backup.chunks import StoredBlock, get_chunk_name
+from ackctl.backup.manifest import read_manifest, read_value
+from ackctl.backup.sources import find_repository
 from ackctl.lab.local.nodes import write_toml_file
 from ackctl.lab.waiting import wait_until
 from tests.support.backups import (
@@ -34,6 +39,14 @@ def wait_for_backup(fleet, cluster=CLUSTER):
 
 def restore_cluster(fleet, name, source, **options):
     return fleet.run_command("restore", name, "--from", source, "--wait", timeout=TIMEOUT, **options)
+
+
+async def count_resumed_bytes(fleet, url, backup_id):
+    repository = await find_repository(BackupAccess(key_file=str(fleet.launcher.backup_key_path)), url)
+    manifest = await read_manifest(repository, backup_id)
+    names = (get_chunk_name(backup_id, manifest.run_id, number) for number in range(manifest.chunk_count))
+    chunks = [await read_value(repository, name, list[StoredBlock]) for name in names]
+    return sum(span.size for chunk in chunks for block in chunk for span in block.spans)
 
 
 def test_restore_needs_only_the_bucket_and_the_key(start_fleet, engine, s3_server):
@@ -92,11 +105,11 @@ def test_interrupted_backup_resumes_and_a_resize_takes_its_replica(start_scenari
         scenario.declare(replicas=2)
         assert "donor" in scenario.wait_for_events("interrupt_backup")[0].message
         scenario.declare(max_clone_rate="200MB/s")
-        backup_id = wait_for_backup(fleet).last_backup_id
+        backup_id = scenario.wait_for_events("complete_backup")[0].details["report"]["backup_id"]
         assert scenario.get_donors(f"{CLUSTER}-3") == [scenario.replicas[0]]
         assert not scenario.finish()
 
-        assert [path.name for path in directory.glob("*/*/backups/*")] == [backup_id]
+        assert asyncio.run(count_resumed_bytes(fleet, directory.as_uri(), backup_id)) > 0
         restore_cluster(fleet, "copy", CLUSTER)
         assert hash_rows(fleet, "copy") == expected_hash
 
@@ -106,18 +119,25 @@ def test_damaged_chunk_never_yields_a_cluster(start_fleet, engine, tmp_path):
     settings = {"replicas": 1, "backup": {"url": directory.as_uri()}} | get_engine_settings(engine)
     fleet = start_fleet(format_fleet_file(engine=engine, **settings), host_count=3)
     wait_for_backup(fleet)
-    paths = sorted(path for path in directory.glob("*/*/backups/*/*/*") if not path.suffix)
-    content = paths[-1].read_bytes()
-    damages = {"truncated": lambda: paths[-1].write_bytes(content[:-1])}
+    # No later backup may replace the damaged one.
+    url = next(directory.glob("*/*")).as_uri()
+    declare_cluster(fleet, engine, replicas=1)
+    fleet.wait_until_ready(CLUSTER)
+    paths = [
+        max(path for path in backup_directory.glob("*/*") if not path.suffix and "#" not in path.name)
+        for backup_directory in (path.parent for path in directory.glob("*/*/backups/*/manifest"))
+    ]
+    damages = {"truncated": lambda path: path.write_bytes(path.read_bytes()[:-1])}
     if engine == "sim":
-        damages["swapped"] = lambda: shutil.copy(paths[0], paths[-1])
-        damages["missing"] = paths[-1].unlink
+        damages["swapped"] = lambda path: shutil.copy(path.with_name("00000000"), path)
+        damages["missing"] = lambda path: path.unlink()
     for name, damage_chunk in damages.items():
-        damage_chunk()
-        fleet.run_command("restore", name, "--from", CLUSTER)
+        for path in paths:
+            damage_chunk(path)
+        fleet.run_command("restore", name, "--from", url)
         status = fleet.wait_for_status(name, lambda status: status.state == "blocked", TIMEOUT)
         assert (status.reason_code, status.primary) == ("restore_failed", None)
-        assert paths[-1].name in status.reason
+        assert any(f"{path.parent.name}/{path.name}" in status.reason for path in paths), status.reason
         fleet.run_command("delete", name, "--confirm", name, "--wait", timeout=TIMEOUT)
 
 

@@ -116,6 +116,7 @@ class RestoreOrder(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     cluster: str
     cluster_id: str
     plan: RestorePlan
+    engine_version: str
     data_size: int
 
 

@@ -21,6 +21,7 @@ from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
 from ackctl.backup.errors import BackupError, InvalidObjectError, ObjectNotFoundError, StorageError
 from ackctl.backup.manifest import read_manifest
+from ackctl.backup.repository import Repository
 from ackctl.engines.interface import EngineError
 from ackctl.engines.restored_copy import get_restore_marker_path
 from ackctl.protocol.backup import UNUSABLE_BACKUP_PREFIX, RestoreOrder, find_unrecorded_set
@@ -67,7 +68,8 @@ class Restore:
                 if damage := await find_clone_damage(instance):
                     raise InvalidObjectError(damage)
                 await asyncio.to_thread(write_private_file, marker_path, "", is_durable=True)
-            await self._complete_data()
+            while not await self._try_to_complete_data():
+                await instance.stop_process()
         except (InvalidObjectError, ObjectNotFoundError) as error:
             return f"{UNUSABLE_BACKUP_PREFIX}{error}"
         except (BackupError, *OPERATION_ERRORS) as error:
@@ -146,6 +148,17 @@ class Restore:
             self._publish_activity("copying the backup", status.storage.blocker if status.storage else None)
         return False
 
+    async def _try_to_complete_data(self) -> bool:
+        """Return False if the server has exited, which does not cost the copy."""
+        try:
+            await self._complete_data()
+        except EngineError:
+            await asyncio.sleep(RETRY_DELAY)  # Its sessions end before its process.
+            if self._instance.has_process() or self._start_count >= MAX_START_COUNT:
+                raise
+            return False
+        return True
+
     async def _complete_data(self) -> None:
         self._progress = CloneProgress(
             attempt=0, copied_bytes=(size := self._order.data_size), total_bytes=size
@@ -159,23 +172,26 @@ class Restore:
             while engine.has_pending_passwords():
                 await engine.update_passwords()
                 await asyncio.sleep(POLL_INTERVAL)
-        repository = await asyncio.to_thread(self._task.open_repository)
         manifest = await self._repeat_step(
-            detail, lambda: read_manifest(repository, self._order.plan.backup_id)
+            detail, lambda repository: read_manifest(repository, self._order.plan.backup_id)
         )
         if unrecorded_set := find_unrecorded_set(manifest, (await engine.read_status()).applied_set):
             await engine.add_purged_set(unrecorded_set)
         try:
-            await self._repeat_step(detail, lambda: replay_archive(engine, repository, self._order.plan))
+            await self._repeat_step(
+                detail, lambda repository: replay_archive(engine, repository, self._order.plan)
+            )
         except BackupError as error:
             raise InvalidObjectError(str(error)) from error
 
-    async def _repeat_step(self, detail: str, run_step: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    async def _repeat_step(
+        self, detail: str, run_step: Callable[[Repository], Awaitable[ResultT]]
+    ) -> ResultT:
         """An outage of the storage does not cost the copy."""
         self._publish_activity(detail)
         while True:
             try:
-                return await run_step()
+                return await run_step(await asyncio.to_thread(self._task.open_repository))
             except ObjectNotFoundError:
                 raise
             except StorageError as error:

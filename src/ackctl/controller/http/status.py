@@ -20,7 +20,7 @@ from ackctl.api.types import (
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
-from ackctl.controller.http.backup_status import create_backup_status
+from ackctl.controller.http.backup_status import create_backup_status, create_restore_status
 from ackctl.controller.http.pacing_status import create_limit_status, create_throttle_status
 from ackctl.controller.http.verification_status import (
     create_comparison_status,
@@ -252,7 +252,7 @@ def _create_clone_status(
     if observation.provisioning_phase is ProvisioningPhase.RECOVERING:
         return None
     if order is None:
-        return queued_clone
+        return create_restore_status(instance, progress, limit) or queued_clone
     chain = tuple(member.instance for member in order.chain.members) if order.chain else (instance.name,)
     if progress is None or progress.attempt != order.attempt:
         return CloneStatus(donor=order.donor.instance, chain=chain, attempt=order.attempt)

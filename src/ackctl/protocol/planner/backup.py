@@ -2,12 +2,13 @@
 
 from msgspec.structs import replace
 
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.backup import UNUSABLE_BACKUP_PREFIX, BackupOrder, BackupReport
 from ackctl.protocol.eligibility import may_donate
 from ackctl.protocol.instance.activity import ActivityKind
 from ackctl.protocol.planner.decisions import Decisions, Timer
 from ackctl.protocol.reasons import Blocked, Reason, Wait
-from ackctl.protocol.record import ClusterRecord, InstanceRecord
+from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.steps.backup import (
     CompleteBackup,
     FailBackup,
@@ -19,6 +20,7 @@ from ackctl.protocol.view import ClusterView
 
 MAX_RETRY_DELAY = 600.0
 FAILURES_PER_REPLICA = 2
+MANIFEST_DELAY = 600.0
 
 
 class Restoring(Reason, frozen=True):
@@ -44,7 +46,9 @@ def plan_backup(view: ClusterView) -> Decisions:
     record, schedule = view.record, view.record.backup_schedule
     if running or not record.spec.backup or not record.established_ack_count:
         return
-    start_at, cause = get_next_start(record)
+    if not (schedule.is_requested or _has_archive_begun(view)):
+        return
+    start_at, cause = get_next_start(view)
     if schedule.failure_count:
         start_at = max(
             start_at, schedule.failed_at + min(2.0 ** min(schedule.failure_count, 16), MAX_RETRY_DELAY)
@@ -55,9 +59,21 @@ def plan_backup(view: ClusterView) -> Decisions:
         yield StartBackup(replica.name, record.spec.backup.url, cause)
 
 
-def get_next_start(record: ClusterRecord) -> tuple[float, str]:
+def _get_archive_status(view: ClusterView) -> ArchiveStatus | None:
+    return view.primary_observation.archive if view.primary_observation else None
+
+
+def _has_archive_begun(view: ClusterView) -> bool:
+    """The archive cannot continue a backup that precedes its first segment."""
+    archive = _get_archive_status(view)
+    return archive is not None and bool(
+        archive.archived_set or archive.error or view.record.backup_schedule.last
+    )
+
+
+def get_next_start(view: ClusterView) -> tuple[float, str]:
     """Return when a backup is due, and why."""
-    spec, schedule = record.spec.backup, record.backup_schedule
+    spec, schedule, archive = view.record.spec.backup, view.record.backup_schedule, _get_archive_status(view)
     assert spec
     if schedule.unfinished:
         return 0.0, "the last backup is unfinished"
@@ -65,6 +81,13 @@ def get_next_start(record: ClusterRecord) -> tuple[float, str]:
         return 0.0, "an operator has requested it"
     if schedule.last is None or schedule.last.url != spec.url:
         return 0.0, "no backup is known at backup.url"
+    # An agent with another `last_backup_id` has not read the last manifest yet, or has found it unusable.
+    is_current = archive and (
+        archive.last_backup_id == schedule.last.backup_id
+        or view.now >= schedule.last.finished_at + MANIFEST_DELAY
+    )
+    if archive and archive.needs_backup and is_current:
+        return 0.0, "the log archive continues no backup"
     return schedule.last.started_at + spec.interval, "backup.interval has passed"
 
 

@@ -74,8 +74,7 @@ class BackupRelay(StorageRelay):
     def end_stream(self) -> None:
         self._has_stream_ended = True
 
-    async def run(self) -> None:
-        self._repository = self._storage.open_repository()
+    async def _transfer_data(self) -> None:
         names = await self._repeat_request(
             lambda: list_backup_objects(self._repository, self._storage.backup_id)
         )

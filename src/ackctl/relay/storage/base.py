@@ -1,12 +1,13 @@
 """What the relays of a backup and of a restore share."""
 
 import asyncio
+import contextlib
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
-from ackctl.backup.errors import ObjectNotFoundError, StorageError
+from ackctl.backup.errors import BackupError, ObjectNotFoundError, StorageError
 from ackctl.engines.disk.client import DiskClient
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
 from ackctl.relay.messages import RelaySettings, RelayStatus, RelayUpdate, StorageStatus
@@ -88,6 +89,13 @@ class StorageRelay:
             storage=self._status,
         )
 
+    async def run(self) -> None:
+        self._repository = self._storage.open_repository()
+        await self._transfer_data()
+
+    async def _transfer_data(self) -> None:
+        raise NotImplementedError
+
     async def close(self) -> None:
         return
 
@@ -101,6 +109,9 @@ class StorageRelay:
             except StorageError as error:
                 self._status.blocker = str(error)
                 await asyncio.sleep(RETRY_DELAY)
+                # The credentials may have expired and been replaced.
+                with contextlib.suppress(BackupError):
+                    self._repository = self._storage.open_repository()
             else:
                 self._status.blocker = None
                 return result

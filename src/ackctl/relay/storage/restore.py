@@ -50,8 +50,7 @@ class RestoreRelay(StorageRelay):
         self._connections.put_nowait(connection)
         return await asyncio.Future[str]()
 
-    async def run(self) -> None:
-        self._repository = self._storage.open_repository()
+    async def _transfer_data(self) -> None:
         try:
             await run_until_first_exit(
                 self._settings.endpoint.serve_recipient(self._engine_listener, self),

@@ -40,7 +40,7 @@ async def handle_backup(context: CommandContext, request: api.BackupRequest) -> 
     return create_cluster_edits(context.cache, "backup", request, request_backup)
 
 
-async def _open_source(context: CommandContext, source: str) -> Repository:
+async def open_source(context: CommandContext, source: str) -> Repository:
     """`source` is the name of a stored cluster, which may be deleted, or a URL."""
     if "://" in source:
         if problems := list(check_backup_url("source", source)):
@@ -61,7 +61,7 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
     if request.to_time is not None and request.before_gtid is not None:
         raise ValidationError("a restore takes to_time or before_gtid, but not both")
     try:
-        repository = await _open_source(context, request.source)
+        repository = await open_source(context, request.source)
         manifest, plan = await plan_restore(repository, request.to_time, request.before_gtid)
     except BackupError as error:
         raise RequestError("invalid", f"cannot restore {request.source}: {error}") from error
@@ -71,6 +71,7 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
         cluster=repository.cluster_name,
         cluster_id=repository.cluster_id,
         plan=plan,
+        engine_version=manifest.engine_version,
         data_size=manifest.data_size,
     )
     inventory = await context.agents.read_inventory(cache.hosts.values, INVENTORY_TIMEOUT)

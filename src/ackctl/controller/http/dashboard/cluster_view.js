@@ -45,6 +45,7 @@ function createHeading(cluster, rollouts) {
     createElement("p", {}, cluster.reason),
     cluster.next_action && createElement("p", { class: "action" }, `Next action: ${cluster.next_action}`),
     cluster.throttle && createThrottle(cluster.throttle),
+    cluster.backup && createBackup(cluster.backup),
     rollouts.toReversed().map(createMembership),
   );
 }
@@ -52,6 +53,16 @@ function createHeading(cluster, rollouts) {
 function createThrottle({ mode, rate, expires_at: expiresAt, exemption }) {
   const text = `Throttle: ${rate ? `${formatSize(rate)}/s` : mode} until ${formatDateTime(expiresAt)} UTC`;
   return createElement("p", { class: "warning" }, exemption ? `${text}, but ignored while ${exemption}` : text);
+}
+
+function createBackup(backup) {
+  const facts = [
+    backup.last_finished_at ? `Last backup: ${formatDateTime(backup.last_finished_at)} UTC` : "No complete backup",
+    backup.instance && `${backup.instance} has stored ${formatSize(backup.copied_bytes)} of ${formatSize(backup.total_bytes)}`,
+    backup.next_start_at && `next at ${formatDateTime(backup.next_start_at)} UTC`,
+    backup.error,
+  ];
+  return createElement("p", { class: backup.error ? "warning" : "muted" }, facts.filter(Boolean).join(" · "));
 }
 
 function createLimit(limit) {
