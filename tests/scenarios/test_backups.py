@@ -17,6 +17,7 @@ from tests.support.backups import (
     write_rows,
 )
 from tests.support.fleet_files import format_fleet_file
+from tests.support.old_release import upgrade_process
 from tests.support.scenario import CLUSTER
 
 SLOW_RATE = "100kB/s"
@@ -39,6 +40,19 @@ def wait_for_backup(fleet, cluster=CLUSTER):
 
 def restore_cluster(fleet, name, source, **options):
     return fleet.run_command("restore", name, "--from", source, "--wait", timeout=TIMEOUT, **options)
+
+
+def end_backups(fleet, engine, directory):
+    """Return the URL of the backups, and the last chunk of each."""
+    wait_for_backup(fleet)
+    url = next(directory.glob("*/*")).as_uri()
+    declare_cluster(fleet, engine, replicas=1)
+    fleet.wait_until_ready(CLUSTER)
+    paths = [
+        max(path for path in backup_directory.glob("*/*") if not path.suffix and "#" not in path.name)
+        for backup_directory in (path.parent for path in directory.glob("*/*/backups/*/manifest"))
+    ]
+    return url, paths
 
 
 async def count_resumed_bytes(fleet, url, backup_id):
@@ -118,15 +132,7 @@ def test_damaged_chunk_never_yields_a_cluster(start_fleet, engine, tmp_path):
     directory = tmp_path / "backups"
     settings = {"replicas": 1, "backup": {"url": directory.as_uri()}} | get_engine_settings(engine)
     fleet = start_fleet(format_fleet_file(engine=engine, **settings), host_count=3)
-    wait_for_backup(fleet)
-    # No later backup may replace the damaged one.
-    url = next(directory.glob("*/*")).as_uri()
-    declare_cluster(fleet, engine, replicas=1)
-    fleet.wait_until_ready(CLUSTER)
-    paths = [
-        max(path for path in backup_directory.glob("*/*") if not path.suffix and "#" not in path.name)
-        for backup_directory in (path.parent for path in directory.glob("*/*/backups/*/manifest"))
-    ]
+    url, paths = end_backups(fleet, engine, directory)
     damages = {"truncated": lambda path: path.write_bytes(path.read_bytes()[:-1])}
     if engine == "sim":
         damages["swapped"] = lambda path: shutil.copy(path.with_name("00000000"), path)
@@ -139,6 +145,28 @@ def test_damaged_chunk_never_yields_a_cluster(start_fleet, engine, tmp_path):
         assert (status.reason_code, status.primary) == ("restore_failed", None)
         assert any(f"{path.parent.name}/{path.name}" in status.reason for path in paths), status.reason
         fleet.run_command("delete", name, "--confirm", name, "--wait", timeout=TIMEOUT)
+
+
+def test_restore_waits_for_its_storage_and_outlives_the_daemons(start_fleet, engine, tmp_path):
+    directory = tmp_path / "backups"
+    settings = {"replicas": 1} | get_engine_settings(engine)
+    fleet = start_fleet(format_fleet_file(engine=engine, **settings), host_count=3)
+    write_rows(fleet, CLUSTER, 100)
+    expected_hash = wait_for_replicated_rows(fleet, CLUSTER)
+    declare_cluster(fleet, engine, replicas=1, backup={"url": directory.as_uri()})
+    url, paths = end_backups(fleet, engine, directory)
+    for path in paths:
+        path.rename(path.with_suffix(".moved"))
+        path.symlink_to(path)  # A read fails with ELOOP.
+    fleet.run_command("restore", "copy", "--from", url)
+    fleet.wait_for_status("copy", lambda status: "cannot read" in status.reason, TIMEOUT)
+    host = fleet.get_status("copy").instances[0].host
+    for name in (host, "controller-1"):
+        upgrade_process(fleet, name)
+    for path in paths:
+        path.with_suffix(".moved").replace(path)
+    fleet.wait_until_ready("copy", timeout=TIMEOUT)
+    assert wait_for_replicated_rows(fleet, "copy") == expected_hash
 
 
 def test_unusable_storage_delays_no_resize_or_failover(start_fleet, tmp_path):

@@ -1,26 +1,17 @@
 """The state of a cluster's log archive, and the list of its backups, which is read from the bucket."""
 
-from ackctl.api.archive import ArchiveSummary, BackupsResponse, ListedBackup, RestorableRange
+from ackctl.api.archive import BackupsResponse, ListedBackup, RestorableRange
 from ackctl.backup.catalog import load_catalog
 from ackctl.backup.errors import BackupError
-from ackctl.controller.http.commands.backups import _open_source
+from ackctl.controller.http.commands.backups import open_source
 from ackctl.controller.http.commands.common import CommandContext
 from ackctl.controller.http.errors import RequestError
 from ackctl.protocol.archive import merge_intervals
-from ackctl.protocol.view import ClusterView
-
-
-def create_archive_summary(view: ClusterView) -> ArchiveSummary | None:
-    if not view.record.spec.backup or view.record.decommission:
-        return None
-    if (status := view.primary_observation.archive if view.primary_observation else None) is None:
-        return ArchiveSummary()
-    return ArchiveSummary(**{name: getattr(status, name) for name in ArchiveSummary.__struct_fields__})
 
 
 async def list_backups(context: CommandContext, source: str) -> BackupsResponse:
     try:
-        repository = await _open_source(context, source)
+        repository = await open_source(context, source)
         catalog = await load_catalog(repository)
     except BackupError as error:
         raise RequestError("invalid", f"cannot list the backups of {source}: {error}") from error

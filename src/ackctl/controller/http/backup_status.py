@@ -1,5 +1,6 @@
-"""The status of a cluster's base backups, and of its restore."""
+"""The status of a cluster's base backups, log archive and restore."""
 
+from ackctl.api.archive import ArchiveSummary
 from ackctl.api.types import BackupStatus, CloneStatus, LimitStatus
 from ackctl.protocol.backup import BackupProgress
 from ackctl.protocol.configuration import Bootstrap
@@ -49,3 +50,11 @@ def create_restore_status(
         limited_by=limit,
         remaining_seconds=(progress.total_bytes - progress.copied_bytes) / progress.rate,
     )
+
+
+def create_archive_summary(view: ClusterView) -> ArchiveSummary | None:
+    if not view.record.spec.backup or view.record.decommission:
+        return None
+    if (status := view.primary_observation.archive if view.primary_observation else None) is None:
+        return ArchiveSummary()
+    return ArchiveSummary(**{name: getattr(status, name) for name in ArchiveSummary.__struct_fields__})

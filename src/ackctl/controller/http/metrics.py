@@ -48,6 +48,14 @@ _CLUSTER_GAUGES: dict[str, tuple[str, Callable[[api.ClusterStatus], float | None
         lambda cluster: cluster.verified_at or 0,
     ),
     "verification_failed": ("1 if rows cannot be compared", lambda cluster: bool(cluster.verification_error)),
+    "backup_copied_bytes": (
+        "What the running backup has stored of the data, or 0",
+        lambda cluster: cluster.backup.copied_bytes if cluster.backup else None,
+    ),
+    "backup_failures": (
+        "Failed attempts since the last backup or request",
+        lambda cluster: cluster.backup.failure_count if cluster.backup else None,
+    ),
     "archive_timestamp_seconds": (
         "Until when every commit is in the log archive, or 0 if that is unknown",
         lambda cluster: (cluster.archive.archived_until or 0) if cluster.archive else None,

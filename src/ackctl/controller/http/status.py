@@ -20,7 +20,11 @@ from ackctl.api.types import (
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.retained import create_retained_statuses
 from ackctl.controller.capacity.status import create_instance_disk_status
-from ackctl.controller.http.backup_status import create_backup_status, create_restore_status
+from ackctl.controller.http.backup_status import (
+    create_archive_summary,
+    create_backup_status,
+    create_restore_status,
+)
 from ackctl.controller.http.pacing_status import create_limit_status, create_throttle_status
 from ackctl.controller.http.verification_status import (
     create_comparison_status,
@@ -157,6 +161,7 @@ def create_cluster_status(
         verified_at=get_verification_time(record),
         verification=create_verification_status(record),
         verification_error=record.verification_error,
+        archive=create_archive_summary(view),
         backup=create_backup_status(view),
         throttle=create_throttle_status(view),
         is_throttle_confirmed=is_throttle_confirmed(view),

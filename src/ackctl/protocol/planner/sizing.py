@@ -189,6 +189,8 @@ def get_requested_hosts(view: ClusterView) -> dict[str, RequestedReplacement]:
 def _plan_addition(view: ClusterView, resources: Resources, host: str | None, obstacle: Reason) -> Decisions:
     record = view.record
     engine_version = view.primary_observation.engine_version if view.primary_observation else ""
+    if record.restore and record.primary is None:
+        engine_version = record.restore.engine_version
     if not get_requested_donor(view) and (decision := plan_reuse(view, resources, host)):
         yield decision
     elif clone_precondition_error := find_clone_precondition_error(view):
