@@ -76,7 +76,7 @@ def drain_hosts(
     click.echo(render.format_json(response) if as_json else format_change(response))
     if not wait:
         return
-    names = [result.name for result in response.results if result.kind == "host"]
+    names = dict.fromkeys((*request.hosts, *(item.name for item in response.results if item.kind == "host")))
 
     def list_clusters(host: types.HostStatus) -> tuple[str, ...]:
         clusters = host.primaries if request.primaries_only else host.clusters
