@@ -1,6 +1,7 @@
 """The HTTP routes, invalid input and the command line."""
 
 import asyncio
+import os
 import signal
 import sys
 
@@ -118,9 +119,21 @@ async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agen
             for _ in range(3)
         ]
     assert reports[0].disk.file_system.free_size > 0
-    reports = [msgspec.structs.replace(report, disk=None, mysqld_version="") for report in reports]
+    host_fields = {"disk": None, "mysqld_version": "", "spare_core_count": None}
+    reports = [msgspec.structs.replace(report, **host_fields) for report in reports]
     assert Report(subscribed_clusters=("other",), protocol_version=PROTOCOL_VERSION) in reports
     assert reports.count(Report(protocol_version=PROTOCOL_VERSION)) == 2
+
+
+async def test_stream_reports_the_spare_cores_of_its_host(agent):
+    async with (
+        agent.session.ws_connect(f"{agent.base_url}/v1/stream") as socket,
+        asyncio.timeout(WAIT_TIMEOUT),
+    ):
+        report = Report()
+        while report.spare_core_count is None:
+            report = msgspec.msgpack.decode(await socket.receive_bytes(), type=Report)
+    assert 0 < report.spare_core_count <= len(os.sched_getaffinity(0))
 
 
 async def test_second_agent_on_a_state_directory_is_refused(agent, tmp_path):

@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from ackctl.config.spec import ClusterSpec
 from ackctl.controller.monitoring.progress import PhaseTracker, estimate_remaining_seconds
+from ackctl.controller.preview import preview_changes
 from ackctl.protocol import commands
-from ackctl.protocol.durations import CACHE_LOAD_RATE, PAGE_RECOVERY_RATE, CloneDurations
+from ackctl.protocol.durations import CACHE_LOAD_RATE, COPY_RATE_PER_CORE, PAGE_RECOVERY_RATE, CloneDurations
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivityState
 from ackctl.protocol.observation import CloneTiming
@@ -88,6 +90,25 @@ def test_estimate_includes_the_recovery_of_dirty_pages_and_a_warm_up_that_no_clo
     clean_seconds, dirty_seconds = estimate_growth(), estimate_growth(dirty_size=12 * 10**9)
     assert dirty_seconds - clean_seconds == pytest.approx(recovery_seconds, abs=2)
     assert estimate_growth(cached_size=60 * 10**9) - dirty_seconds == pytest.approx(warm_up_seconds, abs=2)
+
+
+@pytest.mark.parametrize(
+    ("copy_rate", "core_count", "expected_rate"),
+    [(0, 1.5, 1.5 * COPY_RATE_PER_CORE), (0, 16, 200e6), (0, None, 200e6), (190e6, 1.5, 190e6)],
+)
+def test_first_mysql_copy_is_estimated_within_the_spare_cores(copy_rate, core_count, expected_rate):
+    fleet = ModeledFleet()
+    spec = ClusterSpec(engine="mysql", replicas=2, ack_count=1, ack_floor=1)
+    fleet.advance_cluster(commands.create_record("pay", spec, "secret"), range(0, 10**6, 10**4))
+    timing = CloneTiming(setup_seconds=0, restart_seconds=0, max_rate=10**9, copy_rate=copy_rate)
+    observations = {
+        name: replace(observation, data_size=10**12, clone_timing=timing)
+        for name, observation in fleet.observations["pay"].items()
+    }
+    fleet.resources.spare_core_counts = dict.fromkeys(fleet.resources.hosts, core_count)
+    record = commands.declare_spec(fleet.records["pay"], replace(spec, replicas=3))
+    plan = preview_changes([record], {"pay": observations}, fleet.resources, NOW)
+    assert plan.estimated_seconds == pytest.approx(10**12 / expected_rate, rel=0.01)
 
 
 def test_catch_up_overlaps_the_estimated_warm_up():

@@ -30,6 +30,8 @@ BOTTLENECK_SHARE = 0.9
 """A clone below this part of its cap was limited by the hosts or the throttle, which a higher cap leaves."""
 MAX_ENCODED_RATE = 500 * 1000**2
 """Bytes of data per second that one clone thread and its relays handle."""
+COPY_RATE_PER_CORE = 85 * 1000**2
+"""Bytes of data per second that a host's part of a full MySQL clone handles with one core."""
 DEFAULT_CHANGED_SHARE = 0.5
 """The part of the compressed bytes that a delta sends, until the cluster has measured one."""
 PAGE_SIZE = 16 * 1024
@@ -63,6 +65,8 @@ class CopyLimits(NamedTuple):
     link_rate: float = math.inf
     recipient_disk_rate: float = math.inf
     """Also limits the recovery and the warm-up."""
+    core_count: float = math.inf
+    """The spare cores of the busiest host."""
 
 
 UNLIMITED_COPY = CopyLimits()
@@ -147,6 +151,8 @@ class CloneDurations:
         limited_rate = min(limits.data_rate, limits.link_rate / self._link_share)
         self._max_data_rate = min(max(self._max_rate, MAX_ENCODED_RATE), limited_rate)
         has_timed_data = bool(rate_timings)
+        if spec.engine == "mysql" and not (has_timed_data or has_basis):
+            self._max_data_rate = min(self._max_data_rate, limits.core_count * COPY_RATE_PER_CORE)
         rate_timings = rate_timings or list(fleet_timings)
         self.is_copy_rate_assumed = (
             not rate_timings and spec.engine != "sim" and limited_rate * self._link_share >= self._max_rate

@@ -66,6 +66,8 @@ class Report(Struct, frozen=True, tag=True):
     """None if it is unchanged."""
     capacity: HostCapacity | None = None
     """None if no limit is known."""
+    spare_core_count: float | None = None
+    """The cores that a new clone could expect on the host. Only estimates use it."""
 
 
 ControllerMessage = Subscribe | Configure | StoreSummary | Watch | LogHold

@@ -140,6 +140,7 @@ class ControllerStream:
                     mysqld_version=self._host.mysqld_version.value,
                     cpu_shortage=self._host.cpu.shortage,
                     capacity=self._host.jobs.get_capacity(),
+                    spare_core_count=self._host.cpu.spare_core_count,
                     disk=None if self._host.disk.report is self._sent_disk else self._host.disk.report,
                 )
                 self._sent_disk = self._host.disk.report

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from ackctl.agent.resources.allocator import compute_core_budget
 from ackctl.agent.resources.meters import read_idle_seconds
 from ackctl.engines.process_identity import BOOT_ID_PATH
 from ackctl.protocol.messages import CpuShortage
@@ -19,6 +20,7 @@ AUTOGROUP_ATTEMPT_COUNT = 20
 AUTOGROUP_RETRY_DELAY = 0.1
 """Without CAP_SYS_ADMIN, the kernel accepts one change of an autogroup in this time."""
 SAMPLE_INTERVAL = 2.0
+SAMPLE_WEIGHT = 0.2
 CLONES_PER_IDLE_CORE = 2
 
 
@@ -57,6 +59,8 @@ def assess_cpu_usage(busy_percent: float, shortage_percent: float, core_count: i
 class CpuMonitor:
     def __init__(self, shortage_percent: float) -> None:
         self.shortage: CpuShortage | None = None
+        self.spare_core_count: float | None = None
+        """The moving average of the allocator's budget."""
         self._shortage_percent = shortage_percent
 
     async def poll_forever(self) -> None:
@@ -67,3 +71,6 @@ class CpuMonitor:
             idle_share = (idle_seconds - start_seconds) / (time.monotonic() - started_at) / core_count
             busy_percent = 100 * (1 - max(0.0, idle_share))
             self.shortage = assess_cpu_usage(busy_percent, self._shortage_percent, core_count)
+            budget = compute_core_budget(core_count, idle_share * core_count)
+            average = self.spare_core_count or budget
+            self.spare_core_count = average + SAMPLE_WEIGHT * (budget - average)

@@ -20,12 +20,13 @@ def compute_copy_limits(
     recipient: InstanceRecord,
     hosts: Mapping[str, StoredHost],
     reported_capacities: Mapping[str, HostCapacity],
+    spare_core_counts: Mapping[str, float | None],
 ) -> CopyLimits:
     """A chain runs at the rate of its slowest host. A dry run declares capacities that no agent has yet."""
     order = recipient.clone_order
     members = [record.instances.get(name) for name, _ in order.chain.members] if order and order.chain else []
     donor = record.instances.get(order.donor.instance) if order else None
-    data_rate = link_rate = recipient_rate = math.inf
+    data_rate = link_rate = recipient_rate = core_count = math.inf
     for instance in filter(None, (recipient, *members, donor)):
         if (host := hosts.get(instance.placement.host)) is None:
             continue
@@ -39,4 +40,5 @@ def compute_copy_limits(
         data_rate = min(data_rate, spec.disk_bandwidth or bandwidth or math.inf, request_rate)
         recipient_rate = data_rate if instance is recipient else recipient_rate
         link_rate = min(link_rate, spec.link_bandwidth or reported.link_bandwidth or math.inf)
-    return CopyLimits(DISK_SHARE * data_rate, LINK_SHARE * link_rate, DISK_SHARE * recipient_rate)
+        core_count = min(core_count, spare_core_counts.get(instance.placement.host) or math.inf)
+    return CopyLimits(DISK_SHARE * data_rate, LINK_SHARE * link_rate, DISK_SHARE * recipient_rate, core_count)

@@ -59,6 +59,7 @@ class FleetResources:
         self._recovery_deadlines: dict[str, float] = {}
         self.mysqld_versions: dict[str, str] = {}
         self.capacities: dict[str, HostCapacity] = {}
+        self.spare_core_counts: dict[str, float | None] = {}
         self.cpu = CpuLedger()
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
@@ -78,7 +79,7 @@ class FleetResources:
         copy.unreachable_since, copy.ledger = dict(self.unreachable_since), self.ledger.copy_ledger()
         copy._mass_failures = dict(self._mass_failures)
         copy.mysqld_versions = dict(self.mysqld_versions)
-        copy.capacities = dict(self.capacities)
+        copy.capacities, copy.spare_core_counts = dict(self.capacities), dict(self.spare_core_counts)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
         copy._commit_paths = self._commit_paths.copy_ledger()
@@ -153,7 +154,7 @@ class FleetResources:
         return clock.get_stop_duration(cluster, stopped_at) if clock else math.inf
 
     def get_copy_limits(self, record: ClusterRecord, recipient: InstanceRecord) -> CopyLimits:
-        return compute_copy_limits(record, recipient, self.hosts, self.capacities)
+        return compute_copy_limits(record, recipient, self.hosts, self.capacities, self.spare_core_counts)
 
     def list_clone_timings(self, engine: EngineName) -> list[CloneTiming]:
         return [timing for timed_engine, timing in self._clone_timings.values() if timed_engine == engine]

@@ -81,6 +81,7 @@ class Supervisor:
     def handle_host_report(self, host: str, report: Report) -> None:
         self.resources.mysqld_versions[host] = report.mysqld_version
         self.resources.capacities[host] = report.capacity or HostCapacity()
+        self.resources.spare_core_counts[host] = report.spare_core_count
         if self.resources.cpu.set_shortage(host, report.cpu_shortage):
             self._has_resource_change.set()
 
