@@ -18,6 +18,7 @@ from blake3 import blake3
 
 from ackctl.engines.clone_stream import accept_connections
 from ackctl.engines.mysql.cloning import tablespace_keys
+from ackctl.engines.mysql.cloning.clone_requests import EMPTY_LOCATOR, INIT, create_ack_request
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint, MysqlDonorConnection
 from ackctl.engines.mysql.connection.wire import (
     HEADER_SIZE,
@@ -38,8 +39,6 @@ _TYPE_AND_STAGE = struct.Struct(">11xII")
 _STATE, _FILE, _FILE_DATA = (3, 2), (4, 2), (5, 2)
 """The descriptors of the file stage."""
 _PAGE_STATE = (3, 3)
-_ACK_HEADER = struct.pack("<BIB", 5, 0, 12)
-"""The command, no error, and InnoDB's type."""
 _INDEX_FIELDS = {_FILE: slice(49, 53), _FILE_DATA: slice(31, 35)}
 _NAME_OFFSET = 65
 
@@ -180,18 +179,14 @@ def receive_stream(endpoint: MysqlCloneEndpoint, address: str) -> StreamSummary:
         session = tablespace_keys._CloneSession(
             MysqlDonorConnection(await open_connection(), await open_connection())
         )
-        await session.start_clone(tablespace_keys._INIT, tablespace_keys._EMPTY_LOCATOR)
+        await session.start_clone(INIT, EMPTY_LOCATOR)
         hasher, size, payload = blake3(), 0, b""
         while payload != _COMPLETE:
             hasher.update(blake3(payload := await session.read_packet()).digest())
             size += HEADER_SIZE + len(payload)
             # The session is made for a key fetch, which acknowledges every stage but this one.
             if _parse_kind(payload) == _PAGE_STATE and payload[-1] == 0:
-                fields = (
-                    len(field).to_bytes(4, "little") + field
-                    for field in (session.locator, payload[3:-1] + b"\2")
-                )
-                await session.connection.send_request(_ACK_HEADER + b"".join(fields))
+                await session.connection.send_request(create_ack_request(session.locator, payload))
         return StreamSummary(size, hasher.digest())
 
     return uvloop.run(read_packets())
