@@ -22,7 +22,8 @@ from ackctl.backup.repository import Repository
 from ackctl.backup.segments import SegmentUpload
 from ackctl.engines.mysql.engine import MysqlEngine
 from ackctl.lab.local.mysql import ensure_application_account
-from ackctl.protocol.archive import RestorePlan, Segment
+from ackctl.protocol.archive import Segment
+from ackctl.protocol.backup import RestorePlan
 from ackctl.protocol.configuration import INITIAL_VERSION
 from ackctl.protocol.gtid import GtidSet
 from benchmarks.deployment import CLUSTER
