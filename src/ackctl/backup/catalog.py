@@ -19,7 +19,6 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 
 ARCHIVE_WAIT_TIMEOUT = 15.0
 """Seconds for which a restore waits for a running cluster's archive to reach its target."""
-MAX_LIVE_ARCHIVE_AGE = 60.0
 POLL_INTERVAL = 0.5
 
 
@@ -70,7 +69,7 @@ async def _wait_for_archive(repository: Repository, to_time: float | None, befor
     while time.monotonic() < deadline and (number := await find_last_number(repository)) is not None:
         last = await read_segment(repository, number)
         is_reached = last.end_time >= (to_time or now) or (before_set and before_set <= last.end_set)
-        if is_reached or last.end_time < now - MAX_LIVE_ARCHIVE_AGE:
+        if is_reached or last.end_time < now - archive.MAX_ARCHIVE_AGE:
             return
         await asyncio.sleep(POLL_INTERVAL)
 

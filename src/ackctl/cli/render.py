@@ -23,7 +23,7 @@ from ackctl.api.types import (
     RetainedCopyStatus,
     ThrottleStatus,
 )
-from ackctl.cli.render_backups import format_backup
+from ackctl.cli.render_backups import format_archive, format_backup
 from ackctl.config.times import format_time
 from ackctl.config.units import format_duration, format_rate, format_size
 
@@ -192,6 +192,7 @@ def _format_cluster(cluster: ClusterStatus) -> str:
         *([f"  left:     about {format_duration(math.ceil(remaining))}"] if remaining else []),
         *([f"  throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []),
         *([f"  backup:   {format_backup(cluster.backup)}"] if cluster.backup else []),
+        *([f"  archive:  {format_archive(cluster.archive)}"] if cluster.archive else []),
         *([f"  verified: {format_time(cluster.verified_at)}"] if cluster.verified_at else []),
         *([f"  verified: failed: {cluster.verification_error}"] if cluster.verification_error else []),
         format_table(header, map(_format_instance, cluster.instances), indent="  "),

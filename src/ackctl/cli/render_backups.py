@@ -2,8 +2,10 @@
 
 import time
 
+from ackctl.api.archive import ArchiveSummary
 from ackctl.api.types import BackupStatus
 from ackctl.config.units import format_duration, format_size
+from ackctl.protocol.archive import format_time
 
 
 def format_backup(backup: BackupStatus | None) -> str:
@@ -23,3 +25,15 @@ def format_backup(backup: BackupStatus | None) -> str:
     if backup.error:
         parts.append(f"last error: {backup.error}")
     return "; ".join(parts)
+
+
+def format_archive(archive: ArchiveSummary) -> str:
+    if archive.archived_until is None:
+        text = "its end is unknown"
+    elif archive.restorable_since is None:
+        text = f"ends at {format_time(archive.archived_until)}"
+    else:
+        end_time = max(archive.restorable_since, archive.archived_until)
+        text = f"restores {format_time(archive.restorable_since)} to {format_time(end_time)}"
+    gap = "the present cannot be restored until a backup completes" if archive.needs_backup else None
+    return "; ".join(filter(None, (text, gap, archive.error and f"error: {archive.error}")))

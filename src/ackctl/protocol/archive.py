@@ -15,6 +15,8 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.guarantee import AckGuarantee, find_guarantee_violation
 
+MAX_ARCHIVE_AGE = 60.0
+"""Seconds by which the archive of a running cluster may be behind."""
 TIME_RESOLUTION = 0.001
 """Of a displayed time, which an operator may pass to a restore."""
 

@@ -16,5 +16,4 @@ class ArchiveStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     needs_backup: bool = False
     """No backup lies after the archive's last gap."""
     last_backup_id: str | None = None
-    last_backup_at: float | None = None
     error: str | None = None

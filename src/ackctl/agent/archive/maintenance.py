@@ -51,7 +51,6 @@ class ArchiveMaintenance:
             restorable_since=start_time,
             needs_backup=start_time is None,
             last_backup_id=backup.backup_id if backup else None,
-            last_backup_at=backup.finished_at if backup else None,
             error=self._error,
         )
 

@@ -2,11 +2,10 @@
 
 from collections.abc import Iterable
 
-from ackctl.backup.catalog import MAX_LIVE_ARCHIVE_AGE
 from ackctl.config.units import format_duration
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.capacity.status import create_instance_disk_status
-from ackctl.protocol.archive import format_time
+from ackctl.protocol.archive import MAX_ARCHIVE_AGE, format_time
 from ackctl.protocol.gtid import EMPTY_GTID_SET
 from ackctl.protocol.record import ClusterRecord, InstanceRecord
 from ackctl.protocol.view import ClusterView
@@ -60,7 +59,7 @@ def describe_lost_history(view: ClusterView, final: ClusterRecord, resources: Fl
         remedy = "first declare backup.url, or copy what a point-in-time restore needs"
     elif not (archive and archive.restorable_since and archive.archived_until) or archive.error:
         remedy = f"first wait until `ackctl backups {final.name}` can restore the present"
-    elif archive.archived_until < view.now - MAX_LIVE_ARCHIVE_AGE:
+    elif archive.archived_until < view.now - MAX_ARCHIVE_AGE:
         remedy = f"first wait for the log archive, which ends at {format_time(archive.archived_until)}"
     else:
         return (

@@ -46,6 +46,7 @@ function createHeading(cluster, rollouts) {
     cluster.next_action && createElement("p", { class: "action" }, `Next action: ${cluster.next_action}`),
     cluster.throttle && createThrottle(cluster.throttle),
     cluster.backup && createBackup(cluster.backup),
+    cluster.archive && createArchive(cluster.archive),
     rollouts.toReversed().map(createMembership),
   );
 }
@@ -53,6 +54,16 @@ function createHeading(cluster, rollouts) {
 function createThrottle({ mode, rate, expires_at: expiresAt, exemption }) {
   const text = `Throttle: ${rate ? `${formatSize(rate)}/s` : mode} until ${formatDateTime(expiresAt)} UTC`;
   return createElement("p", { class: "warning" }, exemption ? `${text}, but ignored while ${exemption}` : text);
+}
+
+function createArchive(archive) {
+  const facts = [
+    archive.archived_until ? `Log archived until ${formatDateTime(archive.archived_until)} UTC` : "The log archive's end is unknown",
+    archive.restorable_since && `restorable since ${formatDateTime(archive.restorable_since)} UTC`,
+    archive.needs_backup && "the present cannot be restored until a backup completes",
+    archive.error,
+  ];
+  return createElement("p", { class: archive.error || archive.needs_backup ? "warning" : "muted" }, facts.filter(Boolean).join(" · "));
 }
 
 function createBackup(backup) {
