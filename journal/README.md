@@ -20,6 +20,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A plan did not say what changes](decisions/changes-in-plans-and-events.md)
 - [CLI startup](decisions/cli-startup.md)
 - [The clone's control laws](decisions/clone-throttle.md). **Superseded** by [one-pacing-law](decisions/one-pacing-law.md).
+- [A closed gate stops only writes](decisions/closed-gate.md)
 - [Restart, deletion and release](decisions/cluster-lifecycle.md)
 - [Shared code and separate code](decisions/code-structure.md)
 - [The control plane at 400 and 4,000 clusters](decisions/control-plane-scale.md)
@@ -100,6 +101,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [The simulator's commit path](decisions/simulator-commit-path.md)
 - [Simulator processes and evidence](decisions/simulator-processes.md)
 - [A store that is slow but commits](decisions/slow-store.md)
+- [A primary on a slow disk](decisions/slow-primary.md)
 - [Preventing the hole of a failed spill](decisions/spill-reservation.md)
 - [The store: one key-value contract on SQLite and etcd](decisions/store.md)
 - [Adoption after a restore of the store](decisions/store-restore-adoption.md)
@@ -328,7 +330,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [An agent's restart reset the lag of a stopped applier](bugs/replication/lag-of-a-stopped-applier.md)
 - [A replica hangs with a full redo log](bugs/replication/log-writer-threads-deadlock.md)
 - [After a power loss, a replica's channel never started again](bugs/replication/missing-relay-file-stops-channel.md)
-- [A multi-table DELETE stops every applier (open)](bugs/replication/multi-table-delete-stops-appliers.md)
+- [A multi-table DELETE stops every applier](bugs/replication/multi-table-delete-stops-appliers.md)
 - [Partition maintenance of a temporary table made a replica errant](bugs/replication/partition-maintenance-is-errant.md)
 - [A pending option hid a differing setting](bugs/replication/pending-option-hides-difference.md)
 - [A replica whose GTIDs were reset counted as healthy](bugs/replication/reset-replica-gtids.md)

@@ -29,6 +29,17 @@ Three more waits were of the same kind:
 
 Each is one run. The 14 s are 2 s of detection and four commits in sequence. The first of them precedes the start of the failover, so there may be 3 s to gain.
 
+## Fewer commits in a failover
+
+A trace showed another cause than that guess. The second commit stored only that the fenced replicas were disconnected, 10 ms before their confirmations allowed the promotion.
+After a slow commit of an order, such a commit now waits up to 1 s for the next order. With answers after 3 s, three runs took 11.0, 13.8 and 14.1 s, against 14.0 s in one run before.
+The slower two probably began with a commit of the primary's health. Deferring that one too would move the previous owner's last commit into the new owner's first after a loss between two zones.
+
+That loss stopped writes for 14.9 s before the change, and 14.7 to 15.2 s after it: two commits move the cluster, and two lower K. The 21 s measured earlier did not recur.
+They fit a conflict and a read of the conflicting value. That read is now skipped if the watch has delivered the value.
+
+Attaching the replicas in the promotion's own commit would save 3 s more. It changes the order of rule 8, and was not built.
+
 ## A hung disk
 
 With the fsyncs of etcd's leader suspended by `strace` and a host lost at the same time, the first design stopped writes for 5.9 and 18.7 s on

@@ -1,4 +1,4 @@
-# A multi-table DELETE stops every applier (open)
+# A multi-table DELETE stops every applier
 
 **Found by** an independent test of the operator's tools (a model), on 8.4 and 9.6.
 
@@ -14,9 +14,13 @@
 | Crash of the primary's server | The primary resumed after 3 s. |
 | Permanent loss of the primary | The cluster blocked with `candidate_cannot_apply`, and `--accept-data-loss --dry-run` named the backlog as lost. With `replica_exec_mode = IDEMPOTENT` on both replicas, the failover finished in 4 s. |
 
-**Not automated.** That mode gave equal rows here. But error 1032 is also the only sign of a copy that really lacks a row, and the mode would hide it and let that copy be promoted.
+**Fix.** Error 1032 is also the only sign of a copy that really lacks a row, so that mode must not stay on. The agent uses it for one transaction, with `UNTIL SQL_AFTER_GTIDS`, and only if
+the failed event deletes from a table that a cascade of the same statement reaches. It first stores every table of that transaction as suspect, so a comparison finds what the mode may have hidden.
+Three such statements in sequence were applied after 2.8 s, and after 7 s when the primary's host was lost just after them (one run each).
 
-**Tests.** `test_mysql_multi_table_delete.py`: one is expected to fail, and one checks the manual repair.
+**What stays.** Transactions with over 1,000 events or tagged GTIDs. A failover can promote a repaired copy before its comparison.
+
+**Tests.** `test_mysql_multi_table_delete.py`: the repair, a row that is really missing in the next transaction, and the manual repair.
 
 The test of the repair failed in 7 of 60 runs, because it read the error while the applier was stopping, when MySQL can list no worker's error. It now waits for that end first.
 An earlier change, made without a reproduction, had put that wait after the read.

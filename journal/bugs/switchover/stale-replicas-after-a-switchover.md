@@ -16,4 +16,6 @@ promotion is covered only when that replica is denied. The closure needs the acc
 
 **Cost.** Replicas refuse readers while the primary stays read-only for long: without a controller in the middle of a switchover, or in `awaiting_floor`.
 
+**Later.** They now [keep serving while a controller answers](../../decisions/closed-gate.md).
+
 **Test.** `tests/agent/test_stale_readers.py`. A test in `test_gate_policy.py` required the endless lease, and now requires its end.
