@@ -166,6 +166,8 @@ class JobScheduler:
         self._get_learned_capacity = get_learned_capacity
         self.workers = WorkerPool()
         self.declared_capacity = DeclaredCapacity()
+        self.job_core_count: int | None = None
+        """The whole cores that all paced jobs share, or None if no database needs idle ones."""
         self._jobs: list[Job] = []
         self._has_job = asyncio.Event()
         self._meter = HostMeter()
@@ -221,6 +223,8 @@ class JobScheduler:
         grants = allocate_resources(load, [job.measure_demand() for job in self._jobs])
         for job, grant in zip(self._jobs, grants, strict=True):
             job.grant = grant
+        budget = sum(grant.core_count for grant in grants if grant.is_paced)
+        self.job_core_count = max(1, round(budget)) if budget and load.needs_idle_cores else None
 
     def _list_worker_jobs(self) -> list[WorkerJob]:
         return [job for job in self._jobs if isinstance(job, WorkerJob)]

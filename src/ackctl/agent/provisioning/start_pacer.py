@@ -5,6 +5,8 @@ No engine limits its initialization, recovery or cache load, so the process is s
 
 import asyncio
 import contextlib
+import math
+import os
 import time
 
 import psutil
@@ -12,6 +14,7 @@ import psutil
 from ackctl.agent.instance.instance import Instance
 from ackctl.agent.jobs.duty_cycle import DutyCycle
 from ackctl.agent.jobs.scheduler import JobKind
+from ackctl.agent.provisioning.core_limit import CoreLimit
 from ackctl.agent.provisioning.process_pacer import MIN_BACKLOG_DURATION, CatchUpProgress, ProcessPacer
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.engines.disk.messages import ProcessJob
@@ -35,6 +38,7 @@ async def pace_first_start(instance: Instance) -> None:
     """Return once the instance has served clients."""
     _resume_process(instance)
     _kill_abandoned_check(instance)
+    CoreLimit(instance.engine.context.runtime_directory, instance.engine.find_process).release_process()
     progress, fence_deadline = CatchUpProgress(), 0.0
     while (state := instance.state_file.current).configuration.lifecycle is Lifecycle.RUNNING and (
         state.provisioning.phase is not ProvisioningPhase.READY
@@ -91,12 +95,26 @@ async def _pace_start(instance: Instance, pacer: ProcessPacer) -> None:
 async def _pace_catch_up(
     instance: Instance, pacer: ProcessPacer, progress: CatchUpProgress, fence_deadline: float
 ) -> None:
-    while _is_catching_up(instance, fence_deadline):
-        if instance.state_file.current.configuration.role != FENCED_ROLE:
-            fence_deadline = 0.0  # The next fence is that of a failover.
-        progress.add_lag(instance.observation.lag_seconds if instance.observation else None, time.monotonic())
-        process, share = instance.engine.find_process(), progress.min_running_share
-        await pacer.pace_process(ProcessJob(process.pid, min_running_share=share) if process else None)
+    """A start is not confined to some cores, because MySQL sizes its thread pools by its affinity."""
+    core_limit = CoreLimit(instance.engine.context.runtime_directory, instance.engine.find_process)
+    try:
+        while _is_catching_up(instance, fence_deadline):
+            if instance.state_file.current.configuration.role != FENCED_ROLE:
+                fence_deadline = 0.0  # The next fence is that of a failover.
+            observation = instance.observation
+            progress.add_lag(observation.lag_seconds if observation else None, time.monotonic())
+            process, share = instance.engine.find_process(), progress.min_running_share
+            core_limit.limit_process(_get_core_count(instance, share))
+            await pacer.pace_process(ProcessJob(process.pid, min_running_share=share) if process else None)
+    finally:
+        core_limit.release_process()
+
+
+def _get_core_count(instance: Instance, min_share: float) -> int | None:
+    core_count = instance.host.jobs.job_core_count
+    if core_count is None or not instance.pacing.is_paced():
+        return None
+    return max(core_count, math.ceil(min_share * len(os.sched_getaffinity(0))))
 
 
 def _kill_abandoned_check(instance: Instance) -> None:

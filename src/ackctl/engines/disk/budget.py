@@ -12,9 +12,11 @@ from ackctl.engines.disk.rate_limit import RateLimit
 from ackctl.engines.disk.service_time import MIN_CHUNK_SIZE, ServiceTimeEstimator
 from ackctl.engines.disk.stalls import RECURRENCE_WINDOW, THROTTLE_PERIOD, Stall, StallDetector
 
-START_BANDWIDTH = 16e6
-START_IOPS = 1000.0
-"""Below twice the start rates, only a throttle that stalls consecutive slices counts as a limit."""
+START_BANDWIDTH = 48e6
+START_IOPS = 2400.0
+"""For all processes together."""
+MAX_LIGHT_BANDWIDTH, MAX_LIGHT_IOPS = 32e6, 2000.0
+"""Below these rates, only a throttle that stalls consecutive slices counts as a limit."""
 MIN_LARGE_REQUEST_SIZE = 20 * 1024
 MIN_STALL_UTILIZATION, MIN_BURST_UTILIZATION = 0.1, 1.1
 MIN_EXPECTED_SHARE = 0.85
@@ -168,7 +170,7 @@ class DiskBudget:
         is_stream = limits[0].get_permitted_rate() > throughputs[0] / 4
         index = 0 if is_stream or throughputs[0] >= MIN_LARGE_REQUEST_SIZE * throughputs[1] else 1
         limit, throughput = limits[index], throughputs[index]
-        is_light = throughputs[0] < 2 * START_BANDWIDTH and throughputs[1] < 2 * START_IOPS
+        is_light = throughputs[0] < MAX_LIGHT_BANDWIDTH and throughputs[1] < MAX_LIGHT_IOPS
         utilization, is_backed_off = throughput / limit.rate, limit.rate < 0.95 * limit.stall_rate
         if stall.is_certain:
             recurs = stall.ended_at - self._throttled_at[direction] < RECURRENCE_WINDOW
