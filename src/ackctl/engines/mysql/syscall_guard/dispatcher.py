@@ -24,7 +24,6 @@ from ackctl.engines.mysql.syscall_guard.shutdown import ShutdownHook
 from ackctl.engines.mysql.syscall_guard.spills import SpillHook
 
 _MAX_IDLE_THREAD_COUNT = 3
-"""Each call wakes every idle thread inside the kernel."""
 
 
 class Dispatcher:
@@ -46,6 +45,9 @@ class Dispatcher:
             architecture.fdatasync: self._commit_hook.handle_sync,
             architecture.close: spill_hook.handle_close,
         }
+        self._sync_number = architecture.fdatasync
+        self._receiver_lock = threading.Lock()
+        """A call wakes every thread that waits in the kernel, so the other idle threads wait here."""
         self._lock = threading.Lock()
         self._idle_thread_count = 0
         self._calls_by_thread: dict[int, deque[SuspendedCall]] = {}
@@ -66,7 +68,13 @@ class Dispatcher:
         with self._lock:
             self._idle_thread_count += 1
         try:
-            return SuspendedCall(self._listener)
+            with self._receiver_lock:
+                # Each commit group of a replica waits for this, so an ordinary sync wakes no other thread.
+                while (call := SuspendedCall(self._listener)).number == self._sync_number:
+                    if self._commit_hook.needs_query(call):
+                        break
+                    call.resume()
+                return call
         finally:
             with self._lock:
                 self._idle_thread_count -= 1

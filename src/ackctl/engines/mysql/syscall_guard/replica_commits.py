@@ -52,11 +52,14 @@ class ReplicaCommitHook:
             else:
                 call.return_descriptor(descriptor, self._log_descriptor)
 
-    def handle_sync(self, call: SuspendedCall) -> None:
+    def needs_query(self, call: SuspendedCall) -> bool:
+        """Return whether the sync `call` must wait for `handle_sync`."""
         server = self._server
         is_managed = server.has_started and not server.may_shut_down
-        if not (is_managed and server.xa_counter.may_run_statement(call.thread_id)):
-            return
+        return is_managed and server.xa_counter.may_run_statement(call.thread_id)
+
+    def handle_sync(self, call: SuspendedCall) -> None:
+        server = self._server
         try:
             for session_id in self._list_committing_clients():
                 server.kill_session(session_id)
