@@ -3,7 +3,8 @@
 python -m benchmarks.mysql_serving_apply [--workload NAME] [--directory DISK] [VARIANT...]
 
 Each variant has its own replica. They run in turns of one second while the others are suspended, so a noisy
-machine affects all alike. A ratio compares the turns of one round with the first variant's.
+machine affects all alike. `unguarded` has the settings of release 0.5. A ratio compares the turns of one
+round with the first variant's.
 """
 
 import argparse
@@ -34,8 +35,6 @@ from benchmarks.mysql_apply import WORKLOADS, create_member, execute_as_root, pr
 TURN_DURATION, RAMP_DURATION, PROBE_INTERVAL = 1.0, 0.1, 0.002
 MAX_POOL_SIZE = 256 * 1024**2
 CHECKSUM_QUERY = "CHECKSUM TABLE app.account, app.entry"
-NO_LOG_THREADS = "innodb_log_writer_threads = OFF"
-NO_SYNCS = "sync_binlog = 0, innodb_flush_log_at_trx_commit = 2"
 
 
 @dataclass(frozen=True)
@@ -45,8 +44,8 @@ class Variant:
     is_gtid_only: bool = False
     is_guarded: bool = True
     reads_ahead: bool = False
-    settings: str = ""
-    """Assignments of global variables, which replace the driver's."""
+    has_log_threads: bool = False
+    skips_fsync: bool = False
 
 
 class Turn(NamedTuple):
@@ -65,10 +64,9 @@ VARIANTS = {
     "gtid_only": Variant(is_gtid_only=True),
     "read_ahead": Variant(reads_ahead=True),
     "unguarded": Variant(is_guarded=False),
-    "no_log_threads": Variant(settings=NO_LOG_THREADS),
-    "release_0_5": Variant(is_guarded=False, settings=NO_LOG_THREADS),
-    "unsynced": Variant(worker_count=16, settings=NO_SYNCS),
-    "unsynced_real_time": Variant(worker_count=16, policy=os.SCHED_RR, settings=NO_SYNCS),
+    "log_threads": Variant(has_log_threads=True),
+    "unsynced": Variant(worker_count=16, skips_fsync=True),
+    "unsynced_real_time": Variant(worker_count=16, policy=os.SCHED_RR, skips_fsync=True),
 }
 
 
@@ -107,8 +105,11 @@ def find_server(member: Member) -> psutil.Process:
 async def start_applier(replica: Member, variant: Variant) -> None:
     query = "SELECT COUNT(*) FROM performance_schema.threads WHERE name = 'thread/sql/replica_worker'"
     async with replica.open_root_session() as session:
-        if variant.settings:
-            await session.execute(f"SET GLOBAL {variant.settings}")
+        await session.execute(
+            "SET GLOBAL innodb_log_writer_threads = %s", "ON" if variant.has_log_threads else "OFF"
+        )
+        if variant.skips_fsync:
+            await session.execute("SET GLOBAL sync_binlog = 0, GLOBAL innodb_flush_log_at_trx_commit = 2")
         await session.execute("START REPLICA SQL_THREAD")
         while await session.read_value(query) < variant.worker_count:
             await asyncio.sleep(0.01)
