@@ -183,3 +183,11 @@ def test_reads_start_at_the_rate_that_writes_have_sustained():
     simulation.add_copy()
     simulation.run_for(10)
     assert 60 * MB < simulation.budget.limits[0].rate < 100 * MB
+
+
+def test_stall_at_small_requests_also_bounds_the_bytes_of_larger_ones():
+    simulation = Simulation(**DISKS["throttle"])
+    simulation.budget.limits[2].rate = 400 * MB
+    simulation.add_recovery()
+    simulation.run_for(10)
+    assert 75 * MB < simulation.budget.limits[2].rate < 110 * MB

@@ -187,6 +187,9 @@ class DiskBudget:
             is_limit = not is_light
         if is_limit and utilization >= MIN_STALL_UTILIZATION:
             limit.record_stall(throughput, stall.duration, self._sample.time)
+            if index and throughputs[0] >= MAX_LIGHT_BANDWIDTH:
+                # The limit may be on the bytes, which a process's first large requests would then exceed.
+                limits[0].record_stall(throughputs[0], stall.duration, self._sample.time)
             self.reductions.append(Reduction(direction, stall, throughputs, [item.rate for item in limits]))
 
     def _end_window(self) -> None:
