@@ -70,6 +70,11 @@ def test_the_load_of_a_job_follows_its_usage_and_ends_with_its_reports():
     assert meter.get_load(4 + meters.USAGE_LIFETIME) == JobLoad()
 
 
+def test_a_backup_ranks_last_and_stays_paced_during_a_write_outage():
+    with JobScheduler().open_job(JobKind.BACKUP, lambda: Demand(priority=Priority.REPAIR)) as job:
+        assert (job.measure_demand().priority, job.grant.is_paced) == (max(Priority), True)
+
+
 def test_a_new_job_takes_its_share_from_the_others_at_once(monkeypatch):
     monkeypatch.setattr(meters, "read_idle_seconds", lambda: (16, 0.0))
     monkeypatch.setattr(meters, "MIN_SAMPLE_INTERVAL", 1000.0)

@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from ackctl.config.spec import SimSettings
 from ackctl.protocol import commands
+from ackctl.protocol.backup import RestoreOrder, RestorePlan
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
+    Bootstrap,
     Configuration,
     Lifecycle,
     Peer,
@@ -18,11 +20,13 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import Managed, Orphan, Recovering
+from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
 from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
 from ackctl.protocol.recovery.orphans import review_host
 from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, recover_cluster
 from ackctl.protocol.safety.invariant import Member
+from ackctl.protocol.steps import AddInstance
 from tests.support.controller_records import create_placed_record, get_placement
 
 RECORD = replace(create_placed_record("pay", "a1 a2 a3"), mode=Recovering())
@@ -182,3 +186,19 @@ def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
     ).list_instances()
     expected = replace(RECORD, mode=Recovering(needs_fleet_file=True))
     assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == expected
+
+
+def test_replacement_of_a_recovered_restore_restores_too():
+    plan = RestorePlan(backup_id="1")
+    order = RestoreOrder(
+        url="file:///b", cluster="old", cluster_id="1", plan=plan, engine_version="", data_size=1
+    )
+    lost_record = replace(commands.create_record("pay", RECORD.spec, "lost"), restore=order)
+    lost_record = AddInstance("pay-1", PLACEMENTS["a1"]).apply(lost_record, 0.0)
+    observation = Observation(cluster="pay", instance="pay-1", state=InstanceState.PROVISIONING)
+    entries = {host: [] for host in PLACEMENTS}
+    entries["a1"] = [InventoryEntry(attach_manifest(lost_record, "pay-1"), observation)]
+    inventory = Inventory(PLACEMENTS, entries)
+    record = recover_cluster(declare_new_cluster("pay", RECORD.spec, "new", inventory), inventory, now=100.0)
+    record = AddInstance("pay-9", PLACEMENTS["a2"]).apply(record, 100.0)
+    assert record.instances["pay-9"].configuration.provisioning == Bootstrap(order)

@@ -20,8 +20,8 @@ from tests.support.fleet_files import format_fleet_file
 from tests.support.old_release import upgrade_process
 from tests.support.scenario import CLUSTER
 
-SLOW_RATE = "100kB/s"
-"""A backup of the tests' data takes longer than a minute."""
+SLOW_RATE = "40kB/s"
+"""A backup of the tests' data takes longer than three minutes."""
 
 
 def get_engine_settings(engine):
@@ -108,13 +108,13 @@ def test_interrupted_backup_resumes_and_a_resize_takes_its_replica(start_scenari
         write_rows(fleet, CLUSTER, 1000)
         wait_for_replicated_rows(fleet, CLUSTER)
         scenario.declare(backup={"url": directory.as_uri()}, max_clone_rate=SLOW_RATE)
-        wait_until(lambda: len(list(directory.rglob("*.index"))) >= 3, "stored chunks", TIMEOUT)
+        wait_until(lambda: len(list(directory.rglob("*.index"))) >= 2, "stored chunks", TIMEOUT)
         for process in fleet.get_instance(scenario.replicas[0]).find_relay_processes():
             process.kill()
         scenario.wait_for_events("fail_backup")
         write_rows(fleet, CLUSTER, 5, version=1)
         expected_hash = wait_for_replicated_rows(fleet, CLUSTER)
-        scenario.wait_for_status(lambda status: status.backup.copied_bytes)
+        wait_until(fleet.get_instance(scenario.replicas[0]).find_relay_processes, "the next attempt", TIMEOUT)
 
         scenario.declare(replicas=2)
         assert "donor" in scenario.wait_for_events("interrupt_backup")[0].message

@@ -102,7 +102,9 @@ class Job:
     def measure_demand(self) -> Demand:
         demand, load = self._create_demand(), self.get_load()
         return demand._replace(
-            priority=min(demand.priority, self.priority),
+            priority=Priority.BACKGROUND
+            if self.kind is JobKind.BACKUP
+            else min(demand.priority, self.priority),
             direction=_DIRECTIONS.get(self.kind),
             min_rate=self.min_rate_factor * load.rate,
             load=load,

@@ -53,7 +53,7 @@ def _create_frame(
     extents: list[Extent],
     keys: Mapping[int, TablespaceKey],
 ) -> bytes:
-    return msgspec.msgpack.encode(encode_block(block, offset, omitted_spans, extents, keys, Method.ZSTD))
+    return msgspec.msgpack.encode(encode_block(block, offset, omitted_spans, extents, keys, Method.PLANES))
 
 
 class BackupRelay(StorageRelay):

@@ -1,0 +1,50 @@
+# Base backups and restores
+
+## Problem
+
+ackctl had no backup. A DBA who tried it needed `hold`, `CLONE LOCAL`, a hand-written option file and an adoption to get one table back, and named that as the first reason not to deploy it.
+A backup of 2 TB takes hours, on hosts whose disks, links and CPUs also serve commits.
+
+## The stored form
+
+| Option | For | Against |
+|---|---|---|
+| XtraBackup | Well known | Another program for each MySQL series, outside the relay's pacing. Encrypted pages do not compress. Not for the simulator. |
+| `CLONE LOCAL`, and upload the files | Simple files | 2 TB of scratch space and a second read. The keys stay under the donor's master key. |
+| **Record the clone's stream** | No scratch space. The recipient's `mysqld` handles keys, DDL and redo, with an empty keyring. One path for both engines. | The relay must speak the recipient's side too, and the codec's frames become a stored format. |
+
+An experiment had replayed such a recording to a stock server at 658 to 837 MB/s. Writing the files from the relay gave 682 to 916 MB/s, which did not justify a second path.
+
+The two relays reuse the codec, the block cutter, the workers, the page check and the pacing. They do not join a chain: a backup as a chain member would slow a growth whenever the bucket is slow.
+The record transform is always on. [Its measurement](page-codec.md) has a reduction of 4.85 against 2.82 for zstd alone, for 12% more CPU time on each side, and 35 backups are kept.
+The cost is that its encoding, too, must stay readable. A stored chunk in the tests enforces that.
+
+Each block records how many requests preceded it, and the replay waits for as many. That keeps the replay free of any engine's stages.
+
+## Resumption
+
+MySQL cannot continue a clone after its donor has restarted or served another recipient, so each attempt reads everything. What can be saved is the upload.
+
+- Chunks named by their content would be simplest, but one changed page would cost a whole chunk, and index pages change all over a file. This was not measured.
+- **Chosen:** each chunk has an index with the delta's page digests, and a later attempt refers to the equal pages. References go only to blocks without references, so a restore never recurses.
+  It decodes the resumed part up to twice.
+
+The agent writes the manifest, because only it can read the GTID set after the copy. The exact set is known only after a recovery, so the manifest has two bounds.
+
+## Passwords
+
+The restored accounts have the source's passwords. Storing the source's secret in the manifest would have needed no new code, since the driver tries earlier secrets. But each staging host would then hold production's
+credentials. Instead `init_file` resets the three local accounts that the agent needs, and the rotation's code updates the others.
+
+## A restore is a bootstrap
+
+The order is a field of `Bootstrap`, and the instance reports `provisioning` until the archive is applied. No rule of the protocol changes: before the first promotion nothing is acknowledged.
+The record keeps the order, and a recovery of the store finds it again, because the replacement of a failed restore would otherwise be an empty database.
+A defect of the backup blocks the cluster at once. Other failures use the ordinary replacement, which tries up to four hosts.
+
+## What yields
+
+A backup produces only steps and timers, never a wait, so it keeps no cluster from `ready`. The donor's agent stops the backup's relay before it starts a clone's source, without waiting for the planner.
+A backup spans one term: the GTIDs that a clone omits can be inferred only from one primary's numbering.
+
+A scheduled backup waits for the archive's first segment. Otherwise a new cluster's first backup could precede the archive, and need a second one at once.
