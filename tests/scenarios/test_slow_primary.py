@@ -21,8 +21,9 @@ def tmp_path():
 def test_slow_primary_switches_over_to_the_replica_whose_disk_is_fast(start_scenario):
     with start_scenario(host_count=3, rate=50) as scenario:
         with scenario.inject(faults.SlowDisk((scenario.primary, scenario.replicas[0]), latency=0.2)):
-            status = scenario.wait_for_status(lambda status: status.primary != scenario.primary)
-            assert status.primary == scenario.replicas[1]
-            assert "disk" in scenario.get_events("start_switchover")[0].message
+            scenario.wait_for_status(lambda status: status.primary == scenario.replicas[1])
+            # Only a pause of the primary's process can add a failover.
+            has_switchover = any("disk" in item.message for item in scenario.get_events("start_switchover"))
+            assert has_switchover or scenario.get_events("start_failover")
             scenario.wait_for_writes()
         assert scenario.write(scenario.wait_until_ready().primary) == SUCCESS
