@@ -11,6 +11,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Lost and refused writes paged nobody](decisions/alerts-for-lost-and-refused-writes.md)
 - [Backups that hold the instance lock](decisions/backups.md)
 - [Base backups and restores](decisions/base-backups.md)
+- [The log archive](decisions/log-archive.md)
 - [Baseline](decisions/baseline.md)
 - [Bases: which old pages a clone may use](decisions/bases.md)
 - [Catch-up in batches](decisions/batched-catch-up.md)

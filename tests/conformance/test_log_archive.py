@@ -1,5 +1,6 @@
 """Each engine's log is read in chunks, and replayed on a copy of the initial data."""
 
+import subprocess
 import time
 import uuid
 
@@ -119,7 +120,13 @@ async def test_mysql_replays_every_kind_of_transaction_encrypted(
             await primary.execute_as_root(statement)
         needed_set = await read_applied_set(primary) - initial_set
 
-        assert needed_set <= await replay_parts(restored, read_chunks(primary, needed_set))
+        parts = read_chunks(primary, needed_set)
+        command = [mysqld_path.with_name("mysqlbinlog"), "--no-defaults", "--verify-binlog-checksum", "-"]
+        output = subprocess.run(
+            command, input=b"".join([b"\xfebin", *parts]), capture_output=True, check=True
+        )
+        assert b"limit_cents" in output.stdout
+        assert needed_set <= await replay_parts(restored, parts)
         rows_query = "SELECT GROUP_CONCAT(id, number, limit_cents ORDER BY id) FROM app.cards"
         assert await restored.execute_as_root(rows_query) == "1clear-card-number7,2b7,4d7,5e8"
         assert await restored.execute_as_root("SHOW GRANTS FOR auditor")

@@ -1,9 +1,11 @@
+import pytest
 from msgspec.structs import replace
 
 from ackctl.config.spec import BackupSpec
 from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.retention import get_purgeable_set
+from ackctl.protocol.reasons import Converged
 from ackctl.protocol.record import ReplacementCause
 from ackctl.protocol.record_updates import update_instance
 from ackctl.protocol.view import ClusterView
@@ -36,6 +38,30 @@ def test_every_member_holds_the_log_that_is_not_archived():
     assert describe_purgeable_set(cluster, ArchiveStatus(error="unreachable")) is None
     assert describe_purgeable_set(cluster, ArchiveStatus(archived_set=GtidSet.parse("a:1-7"))) == "a:1-7"
     assert describe_purgeable_set(cluster, ArchiveStatus(archived_set=GtidSet.parse("a:1-90"))) == "a:1-20"
+
+
+@pytest.mark.parametrize(
+    ("archive", "is_held"),
+    [
+        (None, True),
+        (ArchiveStatus(error="full"), False),
+        (ArchiveStatus(), False),
+    ],
+)
+def test_a_stopped_copy_briefly_awaits_the_archive_of_what_the_primary_has_not_logged(archive, is_held):
+    cluster = PlannedCluster(backup=BackupSpec(url="file:///backups"))
+    get_observations, purged_set = cluster.get_observations, cluster.get_observations()["db-1"].applied_set
+    archive = archive and replace(archive, archived_set=None if archive.error else purged_set)
+    cluster.get_observations = lambda: {
+        name: replace(item, archive=archive, purged_set=purged_set)
+        for name, item in get_observations().items()
+    }
+    cluster.declare(replicas=1)
+    cluster.run_for(10)
+    assert isinstance(cluster.outcome.reason, Converged)
+    assert len(cluster.record.instances) == 2 + is_held
+    cluster.run_for(15)
+    assert len(cluster.record.instances) == 2
 
 
 def test_clone_holds_only_the_log_that_follows_its_start():

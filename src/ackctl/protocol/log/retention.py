@@ -5,8 +5,10 @@ rule depends on it: a purge can cost a clone, but never a transaction.
 """
 
 import functools
+import math
 import operator
 
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.disk import InstanceDisk
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.purge import LogHold
@@ -14,6 +16,9 @@ from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.reuse import list_retained_copies, may_reuse_win
 from ackctl.protocol.view import ClusterView
+
+ARCHIVE_HOLD_DURATION = 20.0
+"""It covers one segment and its report. A hung bucket delays a deletion no longer."""
 
 
 def _needs_log(view: ClusterView, instance: InstanceRecord) -> bool:
@@ -65,6 +70,16 @@ def get_purgeable_set(view: ClusterView) -> GtidSet | None:
             return None
         positions.append(archive.archived_set)
     return functools.reduce(operator.and_, positions) if positions else None
+
+
+def get_archive_deadline(view: ClusterView, copy: InstanceRecord) -> float:
+    """Return until when the stopped `copy` stays, because the primary's log lacks what is not archived."""
+    observation = view.primary_observation
+    if not view.record.spec.backup or copy.stopped_at is None or observation is None:
+        return -math.inf
+    archive = observation.archive or ArchiveStatus()
+    is_needed = not archive.error and not observation.purged_set <= (archive.archived_set or GtidSet())
+    return copy.stopped_at + ARCHIVE_HOLD_DURATION if is_needed else -math.inf
 
 
 def create_log_hold(view: ClusterView, instance: InstanceRecord, usage: InstanceDisk) -> LogHold | None:

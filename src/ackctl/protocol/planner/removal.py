@@ -7,6 +7,7 @@ from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.eligibility import is_withheld_from_clients
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.replication import get_applied_position
+from ackctl.protocol.log.retention import get_archive_deadline
 from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.departures import explain_removal_wait, explain_switchover_wait
@@ -179,7 +180,10 @@ def plan_deletions(view: ClusterView, primary: InstanceRecord, resources: Resour
         elif state not in (InstanceState.STOPPED, InstanceState.WIPED) or _is_export_pending(view, instance):
             yield Wait(AwaitingConfirmation((name,)))
         elif view.now < (
-            deadline := get_retention_deadline(view.record, instance.stopped_at, view.now, resources)
+            deadline := max(
+                get_retention_deadline(view.record, instance.stopped_at, view.now, resources),
+                get_archive_deadline(view, instance),
+            )
         ):
             yield Timer(deadline)
             if resources.should_evict(instance):
