@@ -1,16 +1,13 @@
 """The load of the buffer pool is parallel and not throttled before a server has clients."""
 
 import dataclasses
-from unittest import mock
 
 import pytest
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.mysql.encryption import cloned_keys
 from ackctl.engines.mysql.warm_up import buffer_pool, lookups
 from ackctl.engines.mysql.warm_up.load_throttle import IO_CAPACITY_OFFSET
-from ackctl.engines.mysql.warm_up.prefetch import PrefetchProcess
 from tests.support.engine_cluster import get_result, wait_until
 
 pytestmark = pytest.mark.mysql
@@ -176,18 +173,3 @@ async def test_prefetch_reads_the_listed_leaves_of_encrypted_tables(mysql_cluste
         assert len(expected & cached) >= 0.7 * len(expected), index_name
     assert len(cached & listed) >= 0.9 * len(listed)
     assert len(cached - listed) <= 0.2 * len(listed)
-
-
-async def test_lookups_begin_before_an_encrypted_clone_awaits_its_checkpoint(mysql_cluster, monkeypatch):
-    (server,) = await mysql_cluster.start_copies(1)
-    await server.engine.stop()
-    calls = mock.Mock()
-    calls.attach_mock(mock.AsyncMock(), "wait_for_checkpoint")
-    monkeypatch.setattr(cloned_keys, "needs_donor_keys", lambda context: True)
-    monkeypatch.setattr(cloned_keys, "wait_for_checkpoint", calls.wait_for_checkpoint)
-    monkeypatch.setattr(
-        buffer_pool, "_get_listed_count", lambda status: buffer_pool.MIN_PREFETCHED_PAGE_COUNT
-    )
-    monkeypatch.setattr(PrefetchProcess, "start", calls.start_prefetch)
-    await server.start_process()
-    assert [name for name, *_ in calls.mock_calls[:2]] == ["start_prefetch", "wait_for_checkpoint"]

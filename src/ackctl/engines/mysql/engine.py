@@ -93,9 +93,7 @@ from ackctl.engines.mysql.server.upgrade import finish_upgrade, record_program
 from ackctl.engines.mysql.status import SAFE_SETTINGS, StatusReader
 from ackctl.engines.mysql.takeover import standalone
 from ackctl.engines.mysql.verification.hasher import MysqlRowHasher
-from ackctl.engines.mysql.warm_up.buffer_pool import start_prefetch
 from ackctl.engines.mysql.warm_up.load_throttle import set_load_throttle
-from ackctl.engines.mysql.warm_up.prefetch import PrefetchProcess
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.instance.activity import ActivitySample
@@ -246,7 +244,6 @@ class MysqlEngine(Engine):
         async def open_serial_session() -> SerialSession:
             return SerialSession(connector, await connector.open_session(ADMIN_USER))
 
-        prefetch = PrefetchProcess(self.context)
         try:
             with self._process.detect_login_refusal():
                 session = await connector.open_session(ADMIN_USER)
@@ -265,7 +262,6 @@ class MysqlEngine(Engine):
             await remove_statement_channel(session)
             await cascading_delete.restore_strict_mode(session)
             if cloned_keys.needs_donor_keys(self.context):
-                await start_prefetch(session, prefetch)
                 # The checkpoint waits for the pages that the start has changed, at innodb_io_capacity.
                 await set_load_throttle(session, self.context, is_enabled=False)
             await cloned_keys.wait_for_checkpoint(session, self.context)
@@ -316,7 +312,6 @@ class MysqlEngine(Engine):
                     CommitHistogramReader(await open_serial_session()),
                     self._process,
                     self.suspect_file,
-                    prefetch,
                 ),
                 reader_drain=ReaderDrain(),
                 batch_runner=BatchRunner(self.context, self._batch_schedule),
@@ -333,7 +328,6 @@ class MysqlEngine(Engine):
                 await self._connection.maintenance.start_tasks(control, self._connection.password_updater)
         except BaseException:
             self._current_connection = None
-            prefetch.stop()
             connector.close()
             raise
 

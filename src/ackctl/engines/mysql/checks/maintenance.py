@@ -42,7 +42,6 @@ from ackctl.engines.mysql.server.process import ServerProcess
 from ackctl.engines.mysql.server.upgrade import read_program_version
 from ackctl.engines.mysql.warm_up.buffer_pool import BufferPool
 from ackctl.engines.mysql.warm_up.load_throttle import set_load_throttle
-from ackctl.engines.mysql.warm_up.prefetch import PrefetchProcess
 from ackctl.engines.suspect_file import SuspectFile
 from ackctl.protocol.node.engine_status import EngineStatus, EngineWarning
 from ackctl.protocol.observation import SettingsReport
@@ -74,7 +73,6 @@ class Maintenance:
         commit_reader: CommitHistogramReader,
         process: ServerProcess,
         suspect_file: SuspectFile,
-        prefetch: PrefetchProcess,
     ) -> None:
         self._context = context
         self._connector = connector
@@ -93,7 +91,7 @@ class Maintenance:
         self.events = EventScheduler(
             connector, session, context.runtime_directory, is_declared_on=is_scheduler_declared_on(context)
         )
-        self.buffer_pool = BufferPool(context, session, prefetch)
+        self.buffer_pool = BufferPool(context, session)
         self.backlog_tuner = BacklogTuner(session, process, context.runtime_directory)
         self.commit_reader = commit_reader
         self.keyring_monitor = KeyringMonitor(context, session)

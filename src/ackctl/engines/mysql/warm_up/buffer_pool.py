@@ -47,19 +47,13 @@ def _count_added_pages(status: dict[str, str]) -> int:
     return int(status["pages_read"]) + int(status["pages_created"])
 
 
-async def start_prefetch(session: Session, prefetch: PrefetchProcess) -> None:
-    """Start `prefetch` if a large load runs. The server must have no clients."""
-    if _get_listed_count(await _read_status(session)) >= MIN_PREFETCHED_PAGE_COUNT:
-        prefetch.start()
-
-
 class BufferPool:
     """Valid for one run of the server. The agent ends it with SIGKILL, so it writes no list at its exit."""
 
-    def __init__(self, context: InstanceContext, session: SerialSession, prefetch: PrefetchProcess) -> None:
+    def __init__(self, context: InstanceContext, session: SerialSession) -> None:
         self._context = context
         self._session = session
-        self.prefetch = prefetch
+        self.prefetch = PrefetchProcess(context)
         self._added_count_at_load = 0
         """The pages that had been read or created when a load was last seen to run."""
         self._dump_at = time.monotonic() + MIN_DUMP_INTERVAL
