@@ -98,7 +98,20 @@ class ScenarioGenerator:
             document["steps"] += self._generate_cut()
         if self._random.random() < 0.3:
             document["steps"] += self._generate_partial_failure()
+        if self._random.random() < 0.15:
+            document["steps"] += self._generate_slow_disk()
         return document
+
+    def _generate_slow_disk(self) -> list[Table]:
+        """The fault outlasts its detection, and ends before, during or after the switchover."""
+        fault = {
+            "kind": "slow_disk",
+            "target": self._random.choice(("primary", "primary", "acker")),
+            "latency": self._random.choice(("200ms", "500ms")),
+        }
+        duration = format_seconds(self._random.uniform(12.0, 25.0))
+        step = {"fault": fault, "duration": duration, "is_optional": True}
+        return [self._wait_for("stable"), step, {"wait": "healed"}]
 
     def _generate_partial_failure(self) -> list[Table]:
         """A host falls silent or two zones lose each other, for longer than any failure detection."""
