@@ -50,7 +50,7 @@ An applier with an error now reports no backlog, and one without progress for 1 
 
 ## The shortest backlog bounds nothing
 
-One failover under `max_failover_lag` took 74 s. Its logs were gone, so the cause is inferred from rule 9. A candidate must hold every acknowledged write, and when the
+One failover under `max_failover_lag` took 74 s. I did not have its logs, but reproduced one cause. A candidate must hold every acknowledged write, and when the
 primary dies while it sends, any acker can be the only one with the last commit. A relay log cannot serve another replica, so the failover then waits for that acker's whole backlog.
 Flow control and the estimate followed the shortest backlog, and let the others grow without a limit. The first measurement had missed it, because its two replicas were equally slow.
 
@@ -61,7 +61,16 @@ Flow control and the estimate followed the shortest backlog, and let the others 
 | Follow the longest backlog | A replica with a failing disk would throttle payments to its own rate. |
 | **Follow each acker that has half of the best one's rate** | A faulty replica can still prolong a failover, so the estimate and its alert count it. |
 
-A replica without a backlog does not show its limit. The controller therefore remembers the highest mean commit rate since all replicas last had a backlog.
+On MySQL 8.4, with K=1, a limit of 10 s and 300 transactions/s, one of two replicas applied about 160/s. After 48 s the other got 50 ms of network delay, and the primary's host was lost. One run each:
+
+| Flow control follows | Estimate | Failover |
+|---|---|---|
+| The shortest backlog | 3.0 s | 43.7 s |
+| Both backlogs | 8.2 s | 10.2 s |
+
+A SIGKILL did not reproduce it, because the delayed bytes still arrived. The cap of 0.25 s on the delay is another possible cause: it let a simulated backlog grow without a limit.
+
+A replica without a backlog does not show its limit. The primary's agent therefore remembers the highest mean commit rate since all replicas last had a backlog.
 
 ## Switchovers and releases
 

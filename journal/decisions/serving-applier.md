@@ -64,7 +64,70 @@ Both add handoffs to each commit group. These turns of 0.25 s ran on tmpfs, on b
 | Both, with those larger groups | 0.92 (0.77 to 1.02) |
 | Both, with `SCHED_RR` for four log threads too | 0.63 (0.28 to 0.93). The CPU time doubled, and a neighbor waited for 0.9 s. |
 
-With the real-time policy the two fixes thus cost 4%. Without the privilege the regression remains: no setting removed it, and the turns could not split it between its two causes.
+With the real-time policy the two fixes thus cost 4%. Without the privilege no setting removed the regression, and the turns could not split it between its two causes.
+
+## On six reserved cores
+
+Nothing else ran on these cores, although the machine's other cores were busy. That split the regression: the guard, which I had expected to be half of it, was not measurable with inserts.
+
+| Inserts on tmpfs, 19 turns of 0.5 s | Rate against 0.5.0 (8,800/s) |
+|---|---|
+| The guard and the log writer threads | 0.82 (0.71 to 1.02) |
+| Only the threads | 0.76 (0.73 to 0.86) |
+| Only the guard | 1.10 (1.02 to 1.15) |
+
+The last row cannot be a real gain, so two servers differ by up to 10% even in turns. The log writer writes whenever the buffer has data, and wakes three other threads.
+Without it, the leader of each commit group writes once. One server then changed its settings between turns of 0.3 s, about ten for each row:
+
+| With the threads | tmpfs, against 10,300/s without them | Disk, against 8,500/s |
+|---|---|---|
+| Unchanged | 0.62, and 780 µs instead of 465 | 0.92 |
+| No spinning; `SCHED_BATCH` for them; nice 5 for the workers; a write-ahead of 512 bytes | 0.60 to 0.68 | |
+| All four on one core | 0.76 | 0.94 |
+| `SCHED_IDLE` for them | 1.02 | 0.92 |
+
+`SCHED_IDLE` makes the writer batch, but readers would starve it, and only a privileged process can undo it. So the threads are off again under a backlog, as in 0.5.0.
+[Their deadlock](../bugs/replication/log-writer-threads-deadlock.md) needs a redo log at its hard limit, about 85% of the capacity. The agent turns them off only below 40% of at least 1 GiB,
+and the guard turns them on at 50%. That leaves 350 MB for an interval of 0.25 s, and needs no agent. A guard that cannot log in cannot do it.
+Afterward inserts on tmpfs ran at 1.05 (1.02 to 1.12) of 0.5.0's settings.
+
+### The guard
+
+Its check cannot be limited to clusters that use XA, because [nothing precedes the first `XA PREPARE`](xa-commit-hooks.md) that could switch it on. Payments on the disk ran at 0.92 of an unguarded server.
+Each call woke all three idle threads of the guard. Now one thread waits in the kernel, and answers a sync itself unless an XA statement runs.
+With one session, and so one call for each commit, the added latency fell from 78 to 87 µs to 41 to 62 µs, and the guard's CPU time from 47 µs to 28.
+Payments then ran at 1.02 (0.99 to 1.04) of an unguarded server, and at 0.84 with the log writer threads. One run does not resolve 3%.
+
+A test that stops and continues the server every millisecond also showed that each repetition of a cancelled call got its own thread and session.
+Those slowed the hook, which caused more repetitions, until the machine had no PIDs left. Repetitions now queue behind the first call of their thread.
+
+### Real-time workers
+
+| Inserts on the disk, against 7,900/s with `SCHED_BATCH` on six cores | Ratio |
+|---|---|
+| `SCHED_RR` on three cores | 0.86 (0.80 to 0.93) |
+| On four | 1.02 (0.92 to 1.14) |
+| On five | 1.06 (0.81 to 1.12) |
+
+The gain of 47% above was thus mostly CPU time taken from other programs. On a host of several clusters those are the neighbors' commits, so the shipped unit still lacks the limit.
+Three cores are too few, so the policy now needs eight.
+
+### What remains
+
+| Against the serving replica's settings | Inserts, tmpfs | Payments, disk (5,100/s) |
+|---|---|---|
+| `GTID_ONLY` | About 1.25 | 1.19 (1.15 to 1.28) |
+| No fsyncs, and 16 workers | | 1.48 (1.37 to 1.65) |
+
+With cold payments (583 MB of data, a pool of 128 MB, 3,000/s), omitting fsyncs gave 1.10 (1.00 to 1.32), and [reading ahead](#reading-ahead-for-cold-data) 0.90 (0.84 to 0.97).
+Those need 1,300 µs each, so CPU time and not the latency of this disk limits them.
+
+On cached data, omitting fsyncs passes its bar of 25%, but stays off until its recovery from power losses is built and tested. `GTID_ONLY` stays off for [the reasons below](#gtid_only-stays-off).
+A safe repair would convert one replica at a time while K others ack, so it needs a planner step and a spare acker.
+
+A transaction needs about 500 µs of CPU, so six cores allow 12,000/s, and the applier reaches 9,400. Omitting the position update and the fsyncs is what lowers that cost.
+`benchmarks.reference peak-lag` cannot reach the peak here: at 10,000 row changes/s three encrypted members and the load needed more than six cores, and the primary saturated first.
+The replicas lagged by at most 1.3 s, on 1.5 cores each, and the checker and `verify` passed.
 
 ## Encryption and TLS
 

@@ -25,6 +25,8 @@ checkpointer. The backlog tuning set that value on every replica with 1,000 unap
 | Turn the threads off only on an unsynced copy | Not tried. A hang there still costs a clone. |
 | **Keep the threads on (chosen)** | The checkpointer then never writes redo. [The earlier samples](../../decisions/fast-catch-up.md) put the cost at 4% of the apply rate alone, and 7,500 instead of 8,300 transactions/s beside `SCHED_BATCH`, both within their noise. I did not measure it again. |
 
+The threads cost more than that, so a replica now [omits them while half of its redo log is free](../../decisions/serving-applier.md#on-six-reserved-cores).
+
 9.6.0 starts with the threads off on this machine, so the option file now sets them. An agent also turns them on in a running server, and `apply` refuses `OFF`.
 
 ## What failed

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from ackctl.engines.mysql.connection.sessions import Session
 
-MIN_REAL_TIME_CORE_COUNT = 6
+MIN_REAL_TIME_CORE_COUNT = 8
 """Half of fewer cores would limit the workers more than their priority helps them."""
 
 _THREADS_QUERY = """
