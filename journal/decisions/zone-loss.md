@@ -41,3 +41,22 @@ Three faults of my first version were found by tests:
 
 A copy that was removed while it was lost has no fingerprint, so rule 10a does not start it again. It serves only as a basis.
 The first version started a move while the returned copy was still catching up, and so cloned to the zone that had it.
+
+## Measurements
+
+`benchmarks.fleet.zone_faults` ran on 12 cores that other programs saturated, so these are upper bounds. Stalls are those of over 1 s.
+
+| Case | Clusters | Stalled | Median, s | Longest, s |
+|---|---|---|---|---|
+| `host` | 36 | 8 | 1.4 | 2.6 |
+| `zone` | 36 | 18 | 2.2 | 3.2 |
+| `link` | 36 | 8 | 1.2 | 2.7 |
+| `slow-store`, two runs | 24 | 7, 7 | 7.3, 7.3 | 35.1, 35.3 |
+| `link-slow-store`, three runs | 36, 24, 24 | 4, 5, 4 | 22.1, 7.2, 12.1 | 25.6, 45.9, 17.5 |
+
+After the zone's unsteady return, no copy was replaced, and none of 11 promoted clusters changed its primary again. The checker passed in two of these three runs.
+The other reached its timeout of 300 s before the check, for a cause that I did not find.
+
+With a slow store, four of the five longest stalls lasted 25 s or more, and three ended only with the fault. In the only cluster that I traced, a clone finished during the failover.
+Its admission probably delayed the attachment of the other replica by a commit, and 12 s after the promotion a second failover started because neither replicated.
+The grace periods do not allow for the store's latency, and no replica met `max_replica_lag` meanwhile. This is open.

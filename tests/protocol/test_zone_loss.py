@@ -88,6 +88,21 @@ def test_prediction_equals_the_result_of_the_election(seed):
     assert cluster.list_critical_zones() == expected
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_unsteady_zone_costs_one_promotion_and_no_clone(seed):
+    generator = random.Random(seed)
+    cluster = PlannedCluster(HOSTS, **draw_counts(generator))
+    zone, steps = cluster.record.primary_instance.placement.zone, []
+    for outage_duration in (30, *(generator.uniform(0.5, 30) for _ in range(5))):
+        cluster.set_lost_zones(zone)
+        steps += cluster.run_for(outage_duration, interval=0.25)
+        cluster.set_lost_zones("")
+        steps += cluster.run_for(generator.uniform(0.25, 10), interval=0.25)
+    kinds = [step.kind for step in steps + cluster.run_for(120, interval=0.5)]
+    assert (kinds.count("promote"), kinds.count("add_instance")) == (1, 0)
+    assert isinstance(cluster.outcome.reason, Converged) and cluster.list_critical_zones() == []
+
+
 def test_two_zones_suffice_for_three_replicas():
     cluster = PlannedCluster("a1 a2 a3 b1 b2 b3", replicas=3)
     assert cluster.list_critical_zones() == []

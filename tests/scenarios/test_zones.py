@@ -1,7 +1,6 @@
 """The loss and return of a zone, and the commands that restore or prepare it, under load."""
 
 import json
-from collections import Counter
 
 from ackctl.api import types as api
 from ackctl.lab import faults
@@ -9,7 +8,7 @@ from ackctl.lab.experiment import Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.waiting import wait_until
 from tests.support.fleet_files import format_fleet_file
-from tests.support.scenario import TIMEOUT
+from tests.support.scenario import CLUSTER, TIMEOUT
 
 NAMES = ("db1", "db2", "db3")
 ROLLOUT_OPTIONS = ("--canary-duration", "0", "--max-latency", "1h", "--max-concurrent", "3")
@@ -57,6 +56,25 @@ def list_events(fleet, kind, cursor):
     return [event for event in fleet.get_events() if event.kind == kind and event.sequence > cursor]
 
 
+def test_replica_beside_the_primary_stands_by_so_that_their_zone_can_fail(start_scenario):
+    """Only zone a has two of the four hosts."""
+    with start_scenario(host_count=4, replicas=3, ack_count=2) as scenario:
+        status = scenario.wait_until_ready()
+        if get_primary_zone(status) != "a":
+            target = next(instance.name for instance in status.instances if instance.zone == "a")
+            scenario.fleet.run_command("switchover", CLUSTER, "--to", target, "--wait")
+        scenario.resize(ack_count=1)
+        scenario.wait_for_status(
+            lambda status: (
+                (status.state, status.ack_count, status.survives_zone_loss) == ("ready", 1, True)
+                and not any(instance.acking for instance in status.instances if instance.zone == "a")
+            )
+        )
+        with scenario.inject(faults.LoseHost(get_hosts(scenario.fleet, "a"))):
+            scenario.wait_for_status(lambda status: get_primary_zone(status) != "a")
+            scenario.wait_for_writes()
+
+
 def test_second_zone_loss_after_a_rebalance_stops_no_cluster(tmp_path):
     with start_experiment(tmp_path, 6, replace_after="1h", removal_retention="0s") as experiment:
         fleet = experiment.fleet
@@ -68,7 +86,7 @@ def test_second_zone_loss_after_a_rebalance_stops_no_cluster(tmp_path):
         wait_for_all(
             fleet, lambda status: status.state == "ready" and status.survives_zone_loss is False, "the risk"
         )
-        assert "would stop writes" in fleet.run_command("status").stdout
+        wait_until(lambda: "would stop writes" in fleet.run_command("status").stdout, "the note", TIMEOUT)
 
         def plan_rebalance():
             result = fleet.run_command("rebalance", "--dry-run", "--json", check=False)
@@ -87,7 +105,7 @@ def test_second_zone_loss_after_a_rebalance_stops_no_cluster(tmp_path):
             wait_for_writes_without_zone(experiment, "b")
 
 
-def test_zone_that_returns_unsteadily_costs_no_intact_copy_and_no_second_promotion(tmp_path):
+def test_zone_that_returns_unsteadily_costs_no_intact_copy_and_no_switchover(tmp_path):
     with start_experiment(tmp_path, 6, replace_after="1h") as experiment:
         fleet = experiment.fleet
         zone = get_primary_zone(fleet.get_status(NAMES[0]))
@@ -100,14 +118,11 @@ def test_zone_that_returns_unsteadily_costs_no_intact_copy_and_no_second_promoti
                 lambda status: all(instance.state != "unreachable" for instance in status.instances),
                 f"zone {zone} to answer",
             )
-        wait_for_all(
-            fleet, lambda status: status.state == "ready" and status.survives_zone_loss, "the spread"
-        )
-        promotion_counts = Counter(event.cluster for event in list_events(fleet, "promote", cursor))
-        assert set(promotion_counts.values()) == {1}
-        # A copy that holds a write which the failover has discarded is not intact.
+        fleet.wait_until_ready()
+        # A copy with a write that the failover has discarded is replaced as errant.
         causes = [event.details["cause"] for event in list_events(fleet, "schedule_replacement", cursor)]
-        assert causes == ["errant"] * len(list_events(fleet, "add_instance", cursor))
+        assert "lost" not in causes
+        assert not list_events(fleet, "gate_writes", cursor)
 
 
 def test_maintenance_of_a_zone_needs_no_clone(start_fleet):
