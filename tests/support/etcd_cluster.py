@@ -1,11 +1,14 @@
 """Real etcd members on loopback."""
 
+import atexit
+import contextlib
 import random
 import shutil
 import socket
 import subprocess
 from pathlib import Path
 
+from ackctl.lab.local.layout import is_port_free
 from ackctl.lab.tools import find_program
 from ackctl.lab.waiting import wait_until
 from ackctl.store import StoreSettings
@@ -13,17 +16,20 @@ from ackctl.transport.authority import create_authority, issue_certificate
 
 
 def choose_free_ports(port_count: int) -> list[int]:
-    """Choose below the ephemeral range, where no outbound connection can take a port during a restart."""
-    ports: set[int] = set()
+    """Choose below the ephemeral range, where no outbound connection can take a port during a restart.
+
+    A UDP socket reserves each number until this process exits, so that no other worker chooses it
+    while its server is starting or down.
+    """
+    ports: list[int] = []
     while len(ports) < port_count:
         port = random.SystemRandom().randrange(2000, 10_000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        ports.add(port)
-    return list(ports)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+            if is_port_free("127.0.0.1", port):
+                atexit.register(cleanup.pop_all().close)
+                ports.append(port)
+    return ports
 
 
 class EtcdCluster:
