@@ -5,7 +5,7 @@ from ackctl.lab.waiting import wait_until
 from tests.support.scenario import CLUSTER
 
 DATA_SIZE = 24 * 1024**2
-CLONE_RATE = "3MiB/s"
+REMAINING_COPY_SECONDS = 12
 
 
 def load_random_data(scenario):
@@ -36,13 +36,26 @@ def follow_clone(scenario, attempt, max_link_bytes=float("inf")):
     return clones[-1]
 
 
+def start_partial_clone(scenario, data_share):
+    """Grow to 2 replicas, and return the recipient once it has received `data_share` of DATA_SIZE.
+
+    The rate falls with the remaining size, so the copy is still running when the caller interrupts it.
+    """
+    link_bytes, min_link_bytes = 0, data_share * DATA_SIZE
+    while link_bytes <= min_link_bytes:
+        rate = (DATA_SIZE - link_bytes) // REMAINING_COPY_SECONDS
+        scenario.declare(replicas=2, max_clone_rate=f"{rate}B/s")
+        clone = follow_clone(scenario, 1, min(min_link_bytes, link_bytes + DATA_SIZE / 8))
+        assert not clone.has_basis
+        link_bytes = clone.link_bytes
+    return scenario.experiment.select_name("recipient")
+
+
 def test_retry_and_regrowth_send_only_the_pages_that_the_host_lacks(start_scenario, engine):
     sim_settings = {"sim": {"data_size": f"{DATA_SIZE}B", "compression_ratio": 1}} if engine == "sim" else {}
     with start_scenario(replicas=1, rate=20, removal_retention="1h", **sim_settings) as scenario:
         load_random_data(scenario)
-        scenario.declare(replicas=2, max_clone_rate=CLONE_RATE)
-        assert not follow_clone(scenario, 1, 0.75 * DATA_SIZE).has_basis
-        recipient = scenario.experiment.select_name("recipient")
+        recipient = start_partial_clone(scenario, 0.75)
         host = scenario.fleet.get_instance(recipient).host
         scenario.inject(faults.Kill(f"host:{recipient}")).heal()
 

@@ -75,7 +75,7 @@ def test_report_covers_a_stalled_clone_a_controller_crash_and_a_removal(start_sc
         fleet = scenario.fleet
         scenario.wait_for_writes(1000)
         scenario.wait_for_status(lambda status: status.commit_p99)
-        scenario.declare_slow_clones(8, replicas=3)
+        scenario.declare_slow_clones(80, replicas=3)
         scenario.wait_for_status(lambda status: get_clone(status).rate and status.remaining_seconds)
         with scenario.inject(faults.Pause(f"{CLUSTER}-4")):
             status = scenario.wait_for_status(lambda status: get_clone(status).stalled_seconds)
@@ -83,12 +83,14 @@ def test_report_covers_a_stalled_clone_a_controller_crash_and_a_removal(start_sc
             assert (clone.rate, clone.remaining_seconds, status.remaining_seconds) == (0, None, None)
             with scenario.inject(faults.Kill("controller-1")):
                 scenario.wait_for_writes(200)
+        # Unlike a new max_clone_rate, this begins no new generation.
+        fleet.run_command("throttle", CLUSTER, "--rate", "200MB/s")
         scenario.wait_until_ready()
         scenario.resize(remove=[scenario.replicas[0]])
         events = scenario.wait_for_events("complete_resize", 2)
         print(*(event.message for event in events), sep="\n")
         growth, removal = (event.details["report"] for event in events)
-        assert growth["seconds"] > clone.stalled_seconds and growth["estimated_seconds"] > 7
+        assert growth["seconds"] > clone.stalled_seconds and growth["estimated_seconds"] > 79
         assert growth["p99_before"] > 0 and growth["p99_during"] > growth["ack_wait_during"] > 0
         assert growth["transaction_count"] > 200
         assert growth["refused_write_count"] == 0 or growth["closed_seconds"] or growth["is_partial"]

@@ -8,7 +8,7 @@ import pytest
 from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from tests.cli.test_guides import read_blocks
-from tests.scenarios.test_bases import CLONE_RATE, DATA_SIZE, follow_clone, load_random_data
+from tests.scenarios.test_bases import DATA_SIZE, follow_clone, load_random_data, start_partial_clone
 from tests.support.encryption import decrypt_export, find_files_with_text
 from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
 
@@ -106,10 +106,8 @@ def test_interrupted_clone_resumes_as_a_delta_across_a_master_key_rotation(start
     with start_scenario(replicas=1, rate=20, mysql={"encryption": True}) as scenario:
         scenario.run_as_root(scenario.primary, f"INSERT INTO app.single_write VALUES ('{CARD_NUMBER}')")
         load_random_data(scenario)
-        scenario.declare(replicas=2, max_clone_rate=CLONE_RATE)
         # Only the random rows do not compress, so a full clone sends a little more than DATA_SIZE.
-        assert not follow_clone(scenario, 1, 0.6 * DATA_SIZE).has_basis
-        recipient = scenario.experiment.select_name("recipient")
+        recipient = start_partial_clone(scenario, 0.6)
         with scenario.inject(faults.Kill(f"host:{recipient}")):
             assert list((scenario.fleet.get_instance(recipient).directory / "bases").rglob("blobs.ibd"))
             scenario.run_as_root(scenario.primary, "ALTER INSTANCE ROTATE INNODB MASTER KEY")

@@ -16,7 +16,7 @@ from ackctl.lab import faults
 from ackctl.lab.faults.disk import copy_directory
 from ackctl.lab.local.processes import kill_processes
 from ackctl.lab.waiting import wait_until
-from tests.scenarios.test_bases import CLONE_RATE, DATA_SIZE, follow_clone, load_random_data
+from tests.scenarios.test_bases import follow_clone, load_random_data, start_partial_clone
 from tests.scenarios.test_decommission import release_cluster
 from tests.scenarios.test_rollback import isolate_other_replica
 from tests.support.encryption import decrypt_export, find_files_with_text
@@ -112,9 +112,7 @@ def test_encrypted_cluster_rejoins_clones_reuses_and_deletes(volume, start_scena
 def test_interrupted_clone_resumes_as_a_delta_and_leaves_one_directory(volume, start_scenario):
     with start_scenario(replicas=1, rate=20, mysql={"options": create_options(volume)}) as scenario:
         load_random_data(scenario)
-        scenario.declare(replicas=2, max_clone_rate=CLONE_RATE)
-        assert not follow_clone(scenario, 1, 0.5 * DATA_SIZE).has_basis
-        recipient = scenario.experiment.select_name("recipient")
+        recipient = start_partial_clone(scenario, 0.5)
         with scenario.inject(faults.Kill(f"host:{recipient}")):
             assert len(list(volume.glob(f"{recipient}-*"))) == 1
         assert follow_clone(scenario, 2).has_basis

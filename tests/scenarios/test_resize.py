@@ -86,6 +86,10 @@ def test_14_only_the_hung_clone_is_restarted(start_scenario):
         [hung_donor] = scenario.get_donors(hung)
         with scenario.inject(faults.Pause(hung_donor)):
             scenario.inject(faults.Kill("controllers")).heal()
+            scenario.wait_for_events("fail_clone")
+            scenario.wait_for_events("finish_provisioning")
+            # The retry waits for the first copy as its donor, and two slow clones would near the timeout.
+            scenario.declare(max_clone_rate="200MB/s")
             scenario.wait_for_events("finish_provisioning", 2)
         assert len(scenario.get_donors(slow)) == 1
         first_donor, second_donor = scenario.get_donors(hung)
@@ -108,19 +112,23 @@ def test_17_retained_data_outlives_the_loss_of_all_other_copies(start_scenario):
 
 def test_clone_survives_a_restart_of_its_donor(start_scenario):
     with start_scenario() as scenario:
-        scenario.declare_slow_clones(6, replicas=3)
+        scenario.declare_slow_clones(100, replicas=3)
         [recipient] = get_clone_progress(scenario.wait_for_status(get_clone_progress))
         scenario.inject(faults.Kill(scenario.get_donors(recipient)[0]))
+        scenario.declare(max_clone_rate="200MB/s")
         status = scenario.wait_until_ready()
         assert [item.acking for item in status.instances if item.name == recipient] == [True]
 
 
 def test_new_spec_keeps_the_running_clone(start_scenario):
     with start_scenario(host_count=6, commit_timeout="10s") as scenario:
-        scenario.declare_slow_clones(8, replicas=3)
+        scenario.declare_slow_clones(100, replicas=3)
         [recipient] = get_clone_progress(scenario.wait_for_status(get_clone_progress))
         scenario.resize(replicas=5, ack_count=2)
+        scenario.wait_for_events("add_instance", 3)
         scenario.resize(replicas=3)
+        scenario.wait_for_events("discard_instance", 2)
+        scenario.declare(ack_count=2, max_clone_rate="200MB/s")
         status = scenario.wait_until_ready()
         assert {item.name for item in status.instances} == {scenario.primary, *scenario.replicas, recipient}
         assert len(scenario.get_donors(recipient)) == 1
