@@ -5,8 +5,11 @@ import contextlib
 
 import pytest
 
+from ackctl.agent.supervision.unresponsive_timer import UNRESPONSIVE_TIMEOUT
+from ackctl.engines.mysql.checks import periodic
+from ackctl.engines.mysql.cloning import blocked_ddl
 from tests.mysql.test_page_check import LEAF_PAGE_NUMBER
-from tests.support.engine_cluster import QUIET_PERIOD, UNLIMITED_RATE, wait_until
+from tests.support.engine_cluster import QUIET_PERIOD, UNLIMITED_RATE, get_result, wait_until
 from tests.support.paced_proxy import PacedProxy
 
 pytestmark = pytest.mark.mysql
@@ -22,12 +25,12 @@ def has_received_pages(path):
         return any(file.read(PAGE_SIZE))
 
 
-async def start_table_copy(cluster):
+async def start_table_copy(cluster, donor_setup="DO 0"):
     (donor,), recipient = await asyncio.gather(
         cluster.start_members(0, ack_count=None), cluster.start_recipient()
     )
     await donor.execute_as_root(
-        "SET sql_log_bin = OFF; INSERT INTO app.items VALUES ('a', REPEAT('x', 50000000))"
+        f"{donor_setup}; SET sql_log_bin = OFF; INSERT INTO app.items VALUES ('a', REPEAT('x', 50000000))"
     )
     proxy = PacedProxy(donor, 20 * 1024**2)
     await recipient.engine.start_clone(await proxy.start_server(), UNLIMITED_RATE)
@@ -42,14 +45,15 @@ async def start_table_copy(cluster):
     ids=["drop", "rename", "hidden_state"],
 )
 async def test_ddl_does_not_wait_for_a_stalled_clone(mysql_cluster, statement):
-    donor, _, proxy = await start_table_copy(mysql_cluster)
+    """With these timeouts, MySQL itself ends neither the clone nor the statement's wait during the test."""
+    assert periodic.INTERVAL + blocked_ddl.WAIT_TIMEOUT < UNRESPONSIVE_TIMEOUT
+    donor, _, proxy = await start_table_copy(
+        mysql_cluster, "SET GLOBAL net_write_timeout = 3600, GLOBAL clone_ddl_timeout = 3600"
+    )
     proxy.rate = 1
     # The donor releases its file between two blocks, until the socket buffers are full.
     await asyncio.sleep(QUIET_PERIOD)
-    task = donor.start_task(donor.execute_as_root(statement))
-    await asyncio.wait([task], timeout=6 * QUIET_PERIOD)
-    assert task.done()
-    assert task.exception() is None
+    await get_result(donor.execute_as_root(statement))
 
 
 async def test_clone_that_releases_the_file_in_time_completes(mysql_cluster):
