@@ -408,6 +408,7 @@ async def cancel_transition(replica, statement_count, monkeypatch):
     return False
 
 
+@pytest.mark.timeout(1200)
 async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeypatch):
     """Each transaction changes three tables on different sessions, so a repeated or lost part shows."""
     primary, replica = await series_cluster.start_members(1, ack_count=None)

@@ -18,6 +18,8 @@ from tests.independent.history import History, Interval, Write
 from tests.independent.load import Load
 
 COMMIT_STEP = 1000
+READY_TIMEOUT = 2 * TIMEOUT
+"""The removal of a former primary alone waits 60 s, the default drain_timeout, for the load's connections."""
 
 
 class Experiment:
@@ -90,7 +92,7 @@ class Experiment:
             lambda: status if predicate(status := self.get_status()) else None, description, timeout
         )
 
-    def wait_until_ready(self, timeout: float = TIMEOUT) -> dict:
+    def wait_until_ready(self, timeout: float = READY_TIMEOUT) -> dict:
         """Wait for commits first, so that a status from before the last fault does not count."""
         self.wait_for_commits()
         status = self.wait_for_status(lambda status: status["state"] == "ready", "state is ready", timeout)

@@ -7,6 +7,7 @@ import sys
 import tracemalloc
 import uuid
 
+import pytest
 from msgspec.structs import replace
 
 from ackctl.api import types as api
@@ -44,6 +45,7 @@ def count_live_blocks():
     )
 
 
+@pytest.mark.timeout(1200)
 async def test_resizes_leave_nothing_in_memory(tmp_path):
     def resize_clusters(round_count):
         for replicas in (3, 2) * round_count:

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from ackctl.api.client import read_client_settings
@@ -66,6 +67,20 @@ def run_crashing_controller(scenario, marker_directory):
             supervision.result()
 
 
+def wait_until_ready_across_crashes(scenario, marker_directory):
+    """Each crash restarts the timeout, which therefore does not depend on the number of crash points."""
+    while True:
+        markers = set(marker_directory.iterdir())
+        status = scenario.wait_for_status(
+            lambda status, markers=markers: (
+                status.state == "ready" or set(marker_directory.iterdir()) != markers
+            )
+        )
+        if status.state == "ready":
+            return status
+
+
+@pytest.mark.timeout(1200)
 def test_04_resize_survives_a_controller_crash_around_every_step(start_scenario, tmp_path_factory):
     """A kill can make a step unnecessary: K is degraded, so it need not be lowered.
 
@@ -82,7 +97,7 @@ def test_04_resize_survives_a_controller_crash_around_every_step(start_scenario,
         while crash_points != previous_points:
             for replicas, ack_count in [(3, 2), (2, 1)]:
                 scenario.resize(replicas=replicas, ack_count=ack_count)
-                status = scenario.wait_until_ready()
+                status = wait_until_ready_across_crashes(scenario, marker_directory)
                 assert (len(status.instances), status.ack_count) == (replicas + 1, ack_count)
             previous_points, crash_points = crash_points, {path.name for path in marker_directory.iterdir()}
     assert crash_points >= {
