@@ -11,19 +11,22 @@ from msgspec.structs import replace
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.cloning.page_files import CloneLayout, KeySource
 from ackctl.engines.mysql.cloning.tablespace_keys import fetch_tablespace_keys
 from ackctl.engines.mysql.formats.pages import MAX_PAGE_SIZE, Tablespace
 from ackctl.lab.tools import install_package
 from ackctl.protocol.observation import InstanceState
 from tests.support.agent_harness import PRIMARY, REPLICA, SECOND_REPLICA
-from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, get_result, wait_until
+from tests.support.engine_cluster import UNLIMITED_RATE, EngineCluster, wait_until
 from tests.support.mysql_agent import open_root_session, run_mysql_agent
 from tests.support.pages import overwrite_bytes, run_clone_check
 
 pytestmark = pytest.mark.mysql
 
 PAGE_SIZE = 16384
+CLONE_TIMEOUT = 400.0
+"""A clone that waits for a permit before each small write takes 40 s beside the other tests."""
 OPTIONS = SMALL_FOOTPRINT_OPTIONS | {"innodb_data_file_path": "first:12M;second:1M:autoextend"}
 SETTINGS = MysqlSettings(OPTIONS, encryption=True)
 DOCUMENTS = (
@@ -76,9 +79,19 @@ async def start_pair(cluster):
     return donor, recipient
 
 
+async def wait_for_clone_exit(recipient):
+    """A recipient keeps running after a failed clone, so raise its error instead of a timeout."""
+    exit_task = recipient.start_task(recipient.engine.wait_for_exit())
+    async with asyncio.timeout(CLONE_TIMEOUT):
+        while not (await asyncio.wait([exit_task], timeout=1))[0]:
+            with contextlib.suppress(EngineError):
+                status = await recipient.engine.read_clone_status()
+                assert not (status and status.error) or recipient.engine.has_complete_clone(), status.error
+
+
 async def receive_clone(recipient, donor):
     await recipient.engine.start_clone(donor.address, UNLIMITED_RATE)
-    await get_result(recipient.engine.wait_for_exit())
+    await wait_for_clone_exit(recipient)
 
 
 @contextlib.asynccontextmanager

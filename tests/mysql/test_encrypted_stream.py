@@ -27,6 +27,7 @@ from tests.mysql.test_deferred_pages import (
     create_workload_tables,
     run_workloads,
     start_pair,
+    wait_for_clone_exit,
 )
 from tests.support.agent_harness import PRIMARY, REPLICA
 from tests.support.engine_cluster import TIMEOUT, UNLIMITED_RATE, EngineCluster, get_result, wait_until
@@ -58,7 +59,7 @@ async def create_payments(donor):
 async def receive_clone(donor, recipient, max_rate=UNLIMITED_RATE, bases=()):
     """Return the source's last status."""
     async with clone_through_chain(donor.engine, {recipient.engine: bases}, max_rate, TIMEOUT) as chain:
-        await get_result(recipient.engine.wait_for_exit())
+        await wait_for_clone_exit(recipient)
         assert recipient.engine.has_complete_clone()
         return await wait_until(lambda: chain.source.exchange_update(RelayUpdate()))
 

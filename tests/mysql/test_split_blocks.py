@@ -12,7 +12,13 @@ from ackctl.engines.disk.messages import MAX_MESSAGE_SIZE, Permit, PermitRequest
 from ackctl.engines.disk.service_time import MIN_CHUNK_SIZE
 from ackctl.relay.messages import RelayUpdate
 from benchmarks.relay.relay_chain import ChainMember, run_chain
-from tests.mysql.test_deferred_pages import PAGE_SIZE, create_workload_tables, run_workloads, start_pair
+from tests.mysql.test_deferred_pages import (
+    PAGE_SIZE,
+    create_workload_tables,
+    run_workloads,
+    start_pair,
+    wait_for_clone_exit,
+)
 from tests.mysql.test_encrypted_stream import (
     PAYMENT_FILES,
     check_clone,
@@ -23,8 +29,6 @@ from tests.support.engine_cluster import UNLIMITED_RATE, wait_until
 
 pytestmark = pytest.mark.mysql
 
-CLONE_TIMEOUT = 400.0
-"""The clone waits for a permit before each small write, and takes 40 s beside the other tests."""
 SPARSE_FILE = "app/sparse.ibd"
 
 
@@ -64,7 +68,7 @@ async def test_encrypted_and_sparse_files_are_exact_beside_writes(cluster, tmp_p
         )
         await wait_until(lambda: chain.members[0].exchange_update(RelayUpdate(disk_socket=path)))
         await recipient.engine.start_clone(chain.members[0].read_settings().engine_address, UNLIMITED_RATE)
-        await asyncio.wait_for(recipient.engine.wait_for_exit(), CLONE_TIMEOUT)
+        await wait_for_clone_exit(recipient)
 
     assert recipient.engine.has_complete_clone()
     assert write_counts[-1] - write_counts[0] > len(write_counts) / 2 > 500
