@@ -1,6 +1,8 @@
 """The log archive's writer, on simulator processes."""
 
 import asyncio
+import time
+from unittest import mock
 
 import pytest
 from msgspec import UNSET
@@ -124,14 +126,18 @@ async def cluster(tmp_path, monkeypatch):
 async def test_a_commit_is_archived_only_with_its_acks(cluster):
     """Without semi-sync the engine applies the waiting commit, behind a gate that cannot open."""
     write = await cluster.start_waiting_write()
+    instance, logged_at = cluster.host.instances[PRIMARY], time.time()
+    await cluster.wait_for_archive(
+        PRIMARY,
+        lambda _: instance.ack_evidence.confirmed.time > logged_at or not instance.observation.is_gate_open,
+    )
     await cluster.confirm_role(REPLICA, FENCED_ROLE)
-    engine = cluster.host.instances[PRIMARY].engine
-    acknowledged_set = (await engine.read_status()).applied_set
+    acknowledged_set = (await instance.engine.read_status()).applied_set
     cluster.call_admin(PRIMARY, "set_ack_count", ack_count=None)
     await write
     await cluster.wait_until(PRIMARY, lambda seen: seen.exposure and not seen.applied_set <= acknowledged_set)
     await cluster.confirm_configuration(PRIMARY)
-    confirmed_set = cluster.host.instances[PRIMARY].ack_evidence.confirmed.gtid_set
+    confirmed_set = instance.ack_evidence.confirmed.gtid_set
     assert confirmed_set <= acknowledged_set
     await cluster.wait_for_archive(PRIMARY, lambda status: status.archived_set == confirmed_set)
 
@@ -199,10 +205,13 @@ async def test_an_agent_with_another_key_does_not_begin_a_run(cluster, monkeypat
     monkeypatch.setattr(archiver, "GAP_TIMEOUT", 0.0)
     await cluster.disconnect_bucket()
     create_key_file(cluster.bucket.with_name("key"))
-    for _ in range(3):
-        await cluster.wait_for_archive(PRIMARY, lambda status: "not in the key file" in (status.error or ""))
+    await cluster.wait_for_archive(PRIMARY, lambda status: "not in the key file" in (status.error or ""))
+    monkeypatch.setattr(
+        archiver, "find_last_number", attempts := mock.AsyncMock(wraps=archiver.find_last_number)
+    )
+    for count in (3, 6, 9):
         assert await cluster.write_key() == "OK"
-        await cluster.restart_agent()
+        await cluster.wait_for_archive(PRIMARY, lambda _, count=count: attempts.await_count >= count)
     cluster.connect_bucket()
     await cluster.wait_until_archived()
     assert len(await cluster.read_runs()) == 1
