@@ -206,3 +206,32 @@ def test_receiver_stops_before_the_relay_log_fills_the_disk(start_scenario):
         wait_for_replica(lambda item: item.acking and not item.error)
         assert not scenario.get_events("schedule_replacement") and not scenario.get_events("drift")
         assert not scenario.finish()
+
+
+def test_log_that_is_not_archived_is_held_until_a_disk_is_full(start_scenario, engine, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("storage")
+    (directory / "bucket").mkdir()
+    (directory / "file").touch()
+
+    def point_link_at(name):
+        (directory / "new-link").symlink_to(directory / name)
+        (directory / "new-link").replace(directory / "link")
+
+    point_link_at("bucket")
+    settings = {"max_log_size": "1MiB", "backup": {"url": (directory / "link").as_uri()}}
+    with start_scenario(host_count=3, rate=20, **settings, **SMALL_LOG_FILES[engine]) as scenario:
+        preallocate_tables(scenario)
+        start_time = scenario.wait_for_status(lambda s: s.archive.restorable_since).archive.restorable_since
+        point_link_at("file")
+        scenario.wait_for_status(lambda status: status.archive.error)
+        host = scenario.fleet.get_instance(scenario.primary).host
+        write_log(scenario, max(4 * MIB, measure_host(scenario, host) // 10))
+        with scenario.inject(faults.LimitDisk(host, int(measure_host(scenario, host) / 0.98))):
+            scenario.wait_for_events("log_hold_ended")
+            scenario.wait_for_writes()
+
+        # Only the replicas still have the purged log.
+        point_link_at("bucket")
+        wait_for_log_limit(scenario, (scenario.primary, *scenario.replicas))
+        scenario.wait_for_status(lambda status: status.archive.restorable_since == start_time)
+        assert not scenario.get_events("archive_gap") and not scenario.finish()
