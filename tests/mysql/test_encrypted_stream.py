@@ -174,7 +174,7 @@ async def test_clone_continues_raw_with_an_event_if_the_donor_refuses_the_key_fe
 ):
     script = (
         "import runpy; from ackctl.engines.mysql.cloning import tablespace_keys; "
-        "tablespace_keys.START_TIMEOUT, tablespace_keys._REINIT = 0, 77; "
+        "tablespace_keys.START_TIMEOUT, tablespace_keys.REINIT = 0, bytes([77]); "
         "runpy.run_module('ackctl.relay', run_name='__main__')"
     )
     replace_relay_program(monkeypatch, ("-c", script), lambda settings: settings.member is None)
