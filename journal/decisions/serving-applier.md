@@ -97,6 +97,7 @@ Its check cannot be limited to clusters that use XA, because [nothing precedes t
 Each call woke all three idle threads of the guard. Now one thread waits in the kernel, and answers a sync itself unless an XA statement runs.
 With one session, and so one call for each commit, the added latency fell from 78 to 87 µs to 41 to 62 µs, and the guard's CPU time from 47 µs to 28.
 Payments then ran at 1.02 (0.99 to 1.04) of an unguarded server, and at 0.84 with the log writer threads. One run does not resolve 3%.
+The first version let only one thread wait for any call. That handoff lowered transactions of 2 MB from 0.85 to 0.51 of the unguarded rate, so only a sync now takes that lock.
 
 A test that stops and continues the server every millisecond also showed that each repetition of a cancelled call got its own thread and session.
 Those slowed the hook, which caused more repetitions, until the machine had no PIDs left. Repetitions now queue behind the first call of their thread.

@@ -47,7 +47,7 @@ class Dispatcher:
         }
         self._sync_number = architecture.fdatasync
         self._receiver_lock = threading.Lock()
-        """A call wakes every thread that waits in the kernel, so the other idle threads wait here."""
+        """A call wakes every thread that waits in the kernel, so during syncs the others wait here."""
         self._lock = threading.Lock()
         self._idle_thread_count = 0
         self._calls_by_thread: dict[int, deque[SuspendedCall]] = {}
@@ -68,16 +68,20 @@ class Dispatcher:
         with self._lock:
             self._idle_thread_count += 1
         try:
-            with self._receiver_lock:
-                # Each commit group of a replica waits for this, so an ordinary sync wakes no other thread.
-                while (call := SuspendedCall(self._listener)).number == self._sync_number:
-                    if self._commit_hook.needs_query(call):
-                        break
-                    call.resume()
-                return call
+            if self._try_resume_sync(call := SuspendedCall(self._listener)):
+                with self._receiver_lock:
+                    while self._try_resume_sync(call := SuspendedCall(self._listener)):
+                        pass
+            return call
         finally:
             with self._lock:
                 self._idle_thread_count -= 1
+
+    def _try_resume_sync(self, call: SuspendedCall) -> bool:
+        """Each commit group of a replica waits for such a call, so it involves no other thread."""
+        if call.number == self._sync_number and not self._commit_hook.needs_query(call):
+            call.resume()
+        return call.is_answered
 
     def _serve_in_order(self, call: SuspendedCall) -> None:
         """A signal can repeat `call` faster than a hook ends, so a repetition gets no thread of its own."""
