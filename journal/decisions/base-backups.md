@@ -48,3 +48,8 @@ A backup produces only steps and timers, never a wait, so it keeps no cluster fr
 A backup spans one term: the GTIDs that a clone omits can be inferred only from one primary's numbering.
 
 A scheduled backup waits for the archive's first segment. Otherwise a new cluster's first backup could precede the archive, and need a second one at once.
+
+## Measurement
+
+One run of `benchmarks.backup` on 12 cores at a load average of about 60 stored 790 MB as 134 MB. The backups took 10.5 and 27 s at 10 to 13 CPU s/GB, and the restores' copies 10.5 and 5.1 s at 9 to 10 CPU s/GB.
+That is twice the codec's cost in its own measurement, and the cause was not separated from the load. Even at 4.6 s/GB, 800 MB/s needs about four cores. If a quiet run misses that rate, try zstd alone first.

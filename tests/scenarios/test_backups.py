@@ -43,15 +43,13 @@ def restore_cluster(fleet, name, source, **options):
 
 
 def end_backups(fleet, engine, directory):
-    """Return the URL of the backups, and the last chunk of each."""
+    """Return the URL of the backups, and the last chunk of each run."""
     wait_for_backup(fleet)
     url = next(directory.glob("*/*")).as_uri()
     declare_cluster(fleet, engine, replicas=1)
     fleet.wait_until_ready(CLUSTER)
-    paths = [
-        max(path for path in backup_directory.glob("*/*") if not path.suffix and "#" not in path.name)
-        for backup_directory in (path.parent for path in directory.glob("*/*/backups/*/manifest"))
-    ]
+    chunks = sorted(directory.glob("*/*/backups/*/*/" + "[0-9]" * 8))
+    paths = list({path.parent: path for path in chunks}.values())
     return url, paths
 
 
@@ -135,7 +133,7 @@ def test_damaged_chunk_never_yields_a_cluster(start_fleet, engine, tmp_path):
     url, paths = end_backups(fleet, engine, directory)
     damages = {"truncated": lambda path: path.write_bytes(path.read_bytes()[:-1])}
     if engine == "sim":
-        damages["swapped"] = lambda path: shutil.copy(path.with_name("00000000"), path)
+        damages["swapped"] = lambda path: shutil.copy(next(directory.glob("*/*/backups/*/manifest")), path)
         damages["missing"] = lambda path: path.unlink()
     for name, damage_chunk in damages.items():
         for path in paths:
@@ -182,3 +180,7 @@ def test_unusable_storage_delays_no_resize_or_failover(start_fleet, tmp_path):
     path.unlink()
     fleet.run_command("backup", CLUSTER, "--wait", timeout=TIMEOUT)
     assert fleet.get_status(CLUSTER).backup.error is None
+    assert "backup:   backup 2" in fleet.run_command("status", CLUSTER).stdout
+    result = fleet.run_command("restore", "copy", "--from", CLUSTER, "--dry-run")
+    assert "the replay of the archive" in result.stdout + result.stderr
+    assert [status.name for status in fleet.get_statuses()] == [CLUSTER]

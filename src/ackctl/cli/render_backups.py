@@ -19,9 +19,7 @@ def format_backup(backup: BackupStatus | None) -> str:
         sizes = f"{format_size(backup.copied_bytes)} of {format_size(backup.total_bytes)}"
         parts.append(f"{backup.instance} has stored {sizes}")
     elif backup.next_start_at is None:
-        parts.append(
-            "the next awaits its retry" if backup.failure_count else "the next awaits a free replica"
-        )
+        parts.append("the next awaits its retry" if backup.failure_count else "the next is due")
     if backup.error:
         parts.append(f"last error: {backup.error}")
     return "; ".join(parts)

@@ -10,6 +10,7 @@ from ackctl.backup.catalog import plan_restore
 from ackctl.backup.errors import BackupError
 from ackctl.backup.repository import Repository
 from ackctl.backup.sources import find_repository
+from ackctl.config.units import format_size
 from ackctl.config.validation import ValidationError, check_backup_url, validate_cluster
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits, create_command_event
@@ -74,6 +75,11 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
         engine_version=manifest.engine_version,
         data_size=manifest.data_size,
     )
+    if request.dry_run:
+        context.warnings.append(
+            f"{name}: the estimate and the disk space omit the {format_size(manifest.data_size)} "
+            f"of backup {plan.backup_id}, and the replay of the archive"
+        )
     inventory = await context.agents.read_inventory(cache.hosts.values, INVENTORY_TIMEOUT)
     inventory.compare_with_store(cache.clusters.values)
 
