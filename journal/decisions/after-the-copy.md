@@ -61,6 +61,54 @@ A search for a leaf's lowest key descends into the preceding leaf, so the last c
 - A crash recovery of 23,859 pages took 5.2 s, with 747 MiB of writes. `innodb_doublewrite = DETECT_ONLY` gave 4.8 s and 377 MiB, 16 write threads 4.7 s, and `innodb_doublewrite_pages = 512` 9.8 s, in one run each.
   I did not adopt the first, because I have not shown that a copy survives a kill in that mode. It is worth that proof where the disk is the limit.
 
+## The flush of encrypted pages
+
+The flush was the largest part of a recovery, and I took it for the disk's work. But a recovery of 37,430 pages used 19 s of *system* time, and only 4 s with one buffer pool instance.
+InnoDB encrypts each page into one of 128 buffers, and holds that buffer until the write has ended. `os_alloc_block` calls `sched_yield` 384 times before it allocates another.
+MySQL 8.4 has a page cleaner for each instance, here eight, and each writes batches of 128 pages. That also explains why 512 pages were slower above.
+
+Each row recovers the same encrypted clone with MySQL 8.4.2 on 4 cores, on ext4 on a loop device, while other cores were busy. A value is one run.
+
+| Options | Flush, s | Start to connections, s | User + system CPU, s |
+|---|---|---|---|
+| Defaults | 6.2, 6.8 | 11.0, 10.6 | 28.3, 30.5 |
+| **`innodb_doublewrite_pages = 16` (chosen)** | 2.0, 1.8 | 6.2, 5.6 | 11.0, 10.1 |
+| 8; 32 pages | 2.1; 3.3 | 5.8; 6.8 | 8.9; 16.4 |
+| 1; 2; 4 page cleaners | 2.8; 4.2; 3.6 | 7.0; 8.3; 7.2 | 9.1; 14.1; 16.8 |
+| `innodb_doublewrite = DETECT_ONLY`; `OFF` | 5.6; 3.7 | 10.6; 8.5 | 26.9; 14.2 |
+| 8 doublewrite files | 5.9 | 10.3 | 26.8 |
+| On the machine's virtual disk: 128; 16 pages | 6.0; 3.9 | 10.1; 8.2 | 27.1; 15.1 |
+| The same with one instance | 3.0; **4.6** | 9.2; 10.9 | 9.8; 10.1 |
+
+The last row is the cost: smaller batches need more fsyncs, and one cleaner has no spin to save. MySQL gives several instances to any large pool on 8 cores or more.
+In the reference growth at a quarter of the size, on 6 shared cores, the recovery fell from 10.8 and 11.5 s to 7.9 s, and the recipient's load in it from 1.3 to 0.9 cores.
+
+The variable is read-only, so the server keeps it. A start with fewer pages truncates the doublewrite files before it has repaired torn pages from them.
+Only an instance that was initialized with the option therefore gets it.
+
+### The wait for the first checkpoint
+
+It is still about 3 s of each encrypted growth. Two attempts failed.
+
+- **Lookups during the wait** (2a6ac71e, reverted in e64cf690). A load of 1 GiB ended 3.7 s after the start instead of 9.7 s, but the wait rose from 3.2 to 5.8 s, and ended after the load.
+  Probably the queries count as activity, which suppresses the idle flush, while adaptive flushing does nothing at a constant LSN. A large pool would have delayed its catch-up by minutes.
+- **Waiting only for the end of the cloned redo**, which the error log names. The checkpoint was there after 0.6 s instead of 2.6 s. A recovery parses from the start of the checkpoint's block,
+  so it might still meet one of the donor's key records. I did not rule that out, and did not build it.
+
+Four changes of the initialization's options (no syncs, one rollback segment, no persistent statistics, fewer threads) each left it at 2.3 s on tmpfs.
+
+### Small growths
+
+`benchmarks.reference CASE --size small --set io_capacity=200 neighbors=none`, once each, with all hosts on 6 cores of a busy machine. The fixed phases dominate every case.
+
+| Case | T, s | Start | Copy | Check and recovery | Catch-up and warm-up | Total | `plan` | Copied / data | Data / link bytes |
+|---|---|---|---|---|---|---|---|---|---|
+| `idle` | 0.5 | 5.8 | 0.9 | 5.0 | 1.1 | 12.8 | 11 | 1.00 | 23 |
+| `regrow` | 30 | 5.6 | 7.7 | 5.8 | 1.9 | 21.0 | 14 | 1.20 | 9.9 |
+| `grow-to-8` | 29 | 9.9 | 10.1 | 7.3 | 5.4 | 32.7 | 15 | 1.13 | 6.5 |
+| `uniform` | 31 | 8.4 | 12.7 | 8.0 | 8.0 | 37.1 | 22 | 1.30 | 4.8 |
+| `incompressible` | 26 | 7.7 | 16.1 | 5.2 | 2.8 | 31.8 | 29 | 1.20 | 1.6 |
+
 ## What remains
 
 - Recovery follows the donor's checkpoint age, which the redo capacity bounds. At 2 TB it is a small part of T, but at the reference size it alone is about 0.15 T, so 0.3 T is out of reach there under load.

@@ -63,3 +63,16 @@ The first row is a different cluster, with its primary on tmpfs and 18% more loa
 two inputs. [The record of measurements](earlier-measurements.md#mysql-on-separate-machines) has the later runs. `python -m benchmarks mysql` gave 105%
 of the actual time in one run, at a load average of 50. A throttle that slows a clone for the first time is still
 not predicted.
+
+## A cluster's first clone under load
+
+`plan` gave 46 s for a reference growth of 86 s. The only timings were those of the empty clones that had created the cluster. Three terms now stand in until a clone of the data has been timed.
+
+| Term | Input | Constant | Measured |
+|---|---|---|---|
+| Recovery of pages | The members' dirty bytes | 120 MB/s, or half of the recipient's disk | 115 to 200 MB/s with [small doublewrite batches](after-the-copy.md#the-flush-of-encrypted-pages) |
+| Warm-up, less the catch-up beside it | The members' cached bytes | 200 MB/s, or the recipient's disk | About 200 MB/s on 4 cores, and 110 on shared ones |
+| Copy | The average CPU budget that each agent reports | 85 MB/s for each core | 78 to 91 MB/s at a low rate, and about 135 at 215 MB/s |
+
+On 6 cores that five hosts share, the estimate rose only from 23 to 28 s, for growths of 50 to 58 s. Each agent counts those cores as its own.
+I did not extrapolate the donor's checkpoint age, which rises only on a server that has just started, as in the benchmark.

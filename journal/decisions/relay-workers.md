@@ -62,4 +62,16 @@ TLS to the local recipient stays, because the page stage carries keys in the cle
 A run of 19 GB in 500 files was exact, at 203 to 251 MB/s in each tenth. With their children, the source rose from 308 MiB in the second tenth to 324, and the member from 277 to 286.
 Shared slots were 36 and 58 MiB of at most 170, and each child had 26 to 41 MiB of its own. That exceeds the earlier target of 256 MiB, which was for one process.
 A second run, of 24 GB in 1,000 files, was exact, but **failed** the test of flat memory (1.17 against 1.1). Its source rose in steps to 390 MiB and its member to 493, probably as the link buffers filled
-and late forks kept a copy of them. In both runs memory still crept by about 0.4 MiB/GB. I have not shown whether that is copy-on-write, which ends, or a leak. A member's page check keeps a few bits for each page.
+and late forks kept a copy of them. In both runs memory still crept by about 0.4 MiB/GB.
+
+**That creep is the heap's high-water mark, and no leak.** For 275 s of a stream of 1,000 files, I sampled `mallinfo2` in both relays. The bytes in use stayed between 73 and 94 MiB.
+The heap grew in steps of about a block, from 96 to 116 MiB in the member and from 98 to 104 in the source, and did not grow after 107 s. What does grow is the page check's state,
+about a dozen Python objects for each file and a few bits for each page. A run of 53 GB in 225 files passed, with a memory ratio of 1.03. No run has reached 2 TB.
+
+## The worker count under a small grant
+
+A host of four cores grants about 2.2, which gave one worker. I expected that worker to explain the 147 MB/s of the reference growth, and rounded the count up, since the granted rate enforces the budget.
+It explains little. In alternating clones of 1.1 GB from an idle donor, at that grant and a cap of 40 MB/s, one worker gave 190, 196 and 206 MB/s, and two 206, 212 and 204.
+
+The rest is probably the granted rate itself. In a growth at 63 MB/s, the donor's relay cost 11 s/GB and a recipient's host 11 to 13, so 2.2 cores permit about 180 MB/s.
+Of the source's cost, the codec was half, the donor's TLS a fifth, and the paced sending most of the rest. Planes cost only 12% more than zstd, so a cheaper codec would not help a host that is short of CPU.
