@@ -75,3 +75,6 @@ It explains little. In alternating clones of 1.1 GB from an idle donor, at that 
 
 The rest is probably the granted rate itself. In a growth at 63 MB/s, the donor's relay cost 11 s/GB and a recipient's host 11 to 13, so 2.2 cores permit about 180 MB/s.
 Of the source's cost, the codec was half, the donor's TLS a fifth, and the paced sending most of the rest. Planes cost only 12% more than zstd, so a cheaper codec would not help a host that is short of CPU.
+
+A test of an encrypted clone under DDL once exceeded 120 s at a load average of 150. With five runnable processes for each core, three such clones of 230 MB all completed, in 70 to 79 s.
+Relays rank below the test's writers, so I take that timeout for a slow clone, and found no hang.
