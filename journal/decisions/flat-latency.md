@@ -35,8 +35,24 @@ The budget now starts at 48 MB/s, which gave 9 s, and reads start at the rate th
 | `link-donor`, 10 MB/s | | 33 | 84% |
 | `capacity-halves`, from 120 MB/s | 59 at the change | 73 | 87%, then 86% |
 | `queue-recipient` | 21, in the neighbor's own flushes | 121, and 99 in the baseline | **16%** |
+| `load-doubles` | 30 | 44 | 86%, then 76% |
 
 `cpu-recipient`, with both recipients' hosts and their other program on the same 2 cores, had a ratio of 1.59 and a worst window of **2.95**, from a baseline of 24 ms.
+
+## A donor on a queueing disk
+
+MySQL reads 1 MiB at a time, which takes 6 ms at 175 MB/s. It read two or three without a pause, for two reasons: the relay took 2 MiB for each permit,
+and the kernel wakes a blocked writer only when a third of its send buffer of 4 MiB is free. That buffer follows the segments in flight, so the relay can keep it small from its own end.
+
+| Relay's connection | Single reads | Neighbor's p99 in the copy, ms, from 11 to 15 in a typical second | MB/s read |
+|---|---|---|---|
+| As before | 11% | 44, on a baseline with flushes | 57 |
+| Receive buffer of 1 MiB | 16% | 31 | 53 |
+| Segments of 8,000 bytes and a buffer of 48 KiB | 8% | 33 | 53 |
+| Those, and blocks of 512 KiB (chosen) | 98%, 97% | 24.5, 25.6 | 44, 40 |
+
+Between two Python threads, reads of 1 MiB without the small segments and buffer still left every second block back to back. The small buffer and blocks apply only while the limiter finds the disk slow.
+The segment size is fixed at the handshake, and costs every MySQL clone about 0.25 core-seconds per GB on loopback. Against a baseline without flushes, the ratio is still near 2.
 
 ## Wrong guesses
 
@@ -48,4 +64,4 @@ The budget now starts at 48 MB/s, which gave 9 s, and reads start at the rate th
 ## The harness
 
 A neighbor stalled for 1 s about 46 s into its load, without any clone. That fits InnoDB's first adaptive flush, at a tenth of 512 MB of redo: the set-up leaves no dirty page, so all hot pages have the same age.
-The neighbors' redo is now 128 MB, with which no run had such a stall. The case `contention` is the control for the machine: it loads only hosts that have no instance.
+The neighbors' redo is now 128 MB, with which no run had such a stall. No run with 512 MB confirmed the cause. The case `contention` is the control for the machine: it loads only hosts that have no instance.

@@ -11,7 +11,7 @@ import socket
 import ssl
 from concurrent.futures import Future, ThreadPoolExecutor
 from time import monotonic
-from typing import Self
+from typing import Any, Self
 
 from ackctl.engines.tls_process import BLOCKING_TIMEOUT, TlsProcess, TlsSession
 from ackctl.transport.addresses import parse_address
@@ -21,6 +21,8 @@ MAX_FILL_DURATION = 0.02
 """Seconds that a read waits for more bytes once it has some: for the next ones, and in total."""
 MAX_RECORD_SIZE = 16 * 1024
 MIN_TLS_READ_SIZE = 2 * MAX_RECORD_SIZE
+SMALL_SEGMENT_SIZE, SMALL_BUFFER_SIZE, LARGE_BUFFER_SIZE = 8000, 48 * 1024, 4 * 1024**2
+"""The peer's kernel sizes its send buffer by the segments in flight, and never shrinks it."""
 
 Buffer = bytes | bytearray | memoryview
 
@@ -39,11 +41,21 @@ class ThreadedSocket:
         """The end of a read-ahead that exceeded the next read."""
         self._read_process: TlsProcess | None = None
         self._write_process: TlsProcess | None = None
-        self._needs_read_process = False
+        self._needs_read_process = self._is_window_small = False
 
     @classmethod
-    async def connect_to(cls, address: str) -> Self:
-        return cls(await asyncio.to_thread(socket.create_connection, parse_address(address)))
+    async def connect_to(cls, address: str, *, has_small_segments: bool = False) -> Self:
+        connect = _connect_with_small_segments if has_small_segments else socket.create_connection
+        return cls(await asyncio.to_thread(connect, parse_address(address)))
+
+    def set_small_window(self, is_small: bool) -> None:
+        """With small segments, a small window wakes the peer's writer for less than 1 MiB at a time."""
+        if is_small == self._is_window_small or self._is_closed:
+            return
+        self._is_window_small, size = is_small, SMALL_BUFFER_SIZE if is_small else LARGE_BUFFER_SIZE
+        if self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) <= SMALL_SEGMENT_SIZE:
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, size)
 
     async def start_tls(self, context: ssl.SSLContext, *, is_server: bool) -> None:
         self._tls = TlsSession(context, is_server=is_server)
@@ -165,6 +177,22 @@ class ThreadedSocket:
         # This also wakes a read that waits on a duplicate of the descriptor.
         with contextlib.closing(self.socket), contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
+
+
+def _connect_with_small_segments(address: tuple[str, int]) -> socket.socket:
+    """`socket.create_connection` cannot set an option before the handshake."""
+    *other_entries, last_entry = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+
+    def connect_to_entry(entry: tuple[Any, ...]) -> socket.socket:
+        with socket.socket(*entry[:3]) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, SMALL_SEGMENT_SIZE)
+            connection.connect(entry[4])
+            return connection.dup()
+
+    for entry in other_entries:
+        with contextlib.suppress(OSError):
+            return connect_to_entry(entry)
+    return connect_to_entry(last_entry)
 
 
 def _receive_block(connection: socket.socket, fill_size: int, max_size: int) -> bytearray:

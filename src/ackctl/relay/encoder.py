@@ -23,6 +23,8 @@ from ackctl.relay.page_codec import Method, encode_block
 from ackctl.relay.worker_pool import WorkerPool
 
 MAX_BLOCK_SIZE = 2 * 1024**2
+SLOW_DISK_BLOCK_SIZE = 512 * 1024
+"""Each permit then lets the donor read once. Otherwise it reads 2 or 3 MiB without a pause."""
 BLOCK_DURATION = 0.02
 """A block is at most this many seconds of the cap, so that a slow clone progresses evenly."""
 MAX_BLOCK_SIZE_FACTOR = 4
@@ -123,7 +125,9 @@ class StreamEncoder:
         while True:
             max_rate = self._sink.get_max_rate()
             block_size = int(max_rate * BLOCK_DURATION * self._block_size_factor)
-            block_size = max(PAGE_SIZE, min(block_size, MAX_BLOCK_SIZE))
+            max_block_size = SLOW_DISK_BLOCK_SIZE if self._disk.is_device_slow else MAX_BLOCK_SIZE
+            block_size = max(PAGE_SIZE, min(block_size, max_block_size))
+            donor.set_small_window(self._disk.is_device_slow)
             job_window = self._workers.get_job_capacity() + SPARE_BLOCK_COUNT
             delta_window = min(DELTA_WINDOW, MAX_DELTA_WINDOW_SIZE // block_size)
             window = delta_window if self._offers.is_delta_possible else job_window

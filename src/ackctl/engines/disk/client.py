@@ -12,7 +12,7 @@ import msgspec
 
 from ackctl.engines.disk.budget import START_BANDWIDTH
 from ackctl.engines.disk.messages import MAX_MESSAGE_SIZE, Direction, Permit, PermitRequest
-from ackctl.engines.disk.service_time import MIN_CHUNK_SIZE
+from ackctl.engines.disk.service_time import MAX_CHUNK_SIZE, MIN_CHUNK_SIZE
 
 ANSWER_TIMEOUT = 2.0
 RECONNECT_INTERVAL = 0.5
@@ -88,6 +88,11 @@ class DiskClient:
     def chunk_size(self) -> int:
         """The largest write that the job should issue, or 0 for any."""
         return self._permit.chunk_size if self.socket_path else 0
+
+    @property
+    def is_device_slow(self) -> bool:
+        """Whether commits would notice several large requests in sequence."""
+        return 0 < self.chunk_size < MAX_CHUNK_SIZE
 
     async def acquire(self, size: int) -> None:
         """Return when the job may transfer `size` bytes."""

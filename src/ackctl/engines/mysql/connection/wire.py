@@ -74,8 +74,12 @@ def _compute_scramble(plugin: bytes, password: bytes, nonce: bytes) -> bytes:
     return bytes(left ^ right for left, right in zip(digest, mask, strict=True))
 
 
-async def log_in(address: str, tls: ssl.SSLContext, user: str, password: bytes) -> PacketConnection:
-    connection = PacketConnection(await ThreadedSocket.connect_to(address))
+async def log_in(
+    address: str, tls: ssl.SSLContext, user: str, password: bytes, *, has_small_segments: bool = False
+) -> PacketConnection:
+    connection = PacketConnection(
+        await ThreadedSocket.connect_to(address, has_small_segments=has_small_segments)
+    )
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(connection.socket.close)
         await _send_credentials(connection, tls, user, password)
