@@ -33,6 +33,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Rotating credentials without an outage](decisions/credential-rotation.md)
 - [A damaged relay log](decisions/damaged-relay-log.md)
 - [One limiter for each disk](decisions/disk-limiter.md)
+- [What still raised p99 beside a resize](decisions/flat-latency.md)
 - [Disk space](decisions/disk-space.md)
 - [Dry runs](decisions/dry-run.md)
 - [Earlier measurements](decisions/earlier-measurements.md)

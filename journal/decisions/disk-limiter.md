@@ -60,6 +60,8 @@ Its stall log found the last four items below.
 
 ## Open
 
+[A later entry](flat-latency.md) has measurements with MySQL, and the changes that followed.
+
 - The queueing disk has no clean measurement. Its FUSE server and the loop workers lacked CPU. Even the model gives 33% of it, against a target of 40%; `MAX_QUEUE_SHARE` sets that.
 - A donor's read is always 1 MiB, so on a queueing disk a commit can wait for one. The limiter only spaces them.
 - A suspension cannot recall the requests that a process has submitted.

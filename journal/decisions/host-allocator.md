@@ -59,7 +59,7 @@ A trace of the grants in the second of those runs showed the last three.
 
 - Deletion keeps its own fixed rate, and is no job of the allocator.
 - A replica that acks or serves reads catches up unpaced, because a proxy would make its commits and readers depend on the agent.
-- The budget ignores a cgroup's CPU quota, a database that only serves reads, and the databases of another agent on the same cores unless this agent has a busy one too.
+- The budget ignores a database that only serves reads, and the databases of another agent on the same cores unless this agent has a busy one too.
 - A comparison's step reads for up to 50 ms between two permits of the disk's limiter.
 
 ## Small chunks under a CPU budget
