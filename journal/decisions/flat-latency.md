@@ -31,13 +31,14 @@ The budget now starts at 48 MB/s, which gave 9 s, and reads start at the rate th
 | `throttle-recipient`, before | 91 | 99 | 76% |
 | `throttle-recipient` | 22 | 27 | 82% |
 | `iops-recipient` | 22 | 32 | 74% |
-| `throttle-donor` | 46, once | 28 | 60%, with the ramp, in a copy of 17 s |
+| `throttle-donor` | 34, once | 26 | 72%, with the ramp, in a copy of 14 s |
 | `link-donor`, 10 MB/s | | 33 | 84% |
 | `capacity-halves`, from 120 MB/s | 59 at the change | 73 | 87%, then 86% |
 | `queue-recipient` | 21, in the neighbor's own flushes | 121, and 99 in the baseline | **16%** |
 | `load-doubles` | 30 | 44 | 86%, then 76% |
 
 `cpu-recipient`, with both recipients' hosts and their other program on the same 2 cores, had a ratio of 1.59 and a worst window of **2.95**, from a baseline of 24 ms.
+In `cpu-donor`, with both replicas' hosts on 4 cores and `busy_share=0.2`, the neighbor had 1.02 and 1.24.
 
 ## A donor on a queueing disk
 

@@ -161,7 +161,9 @@ class MysqlCloneEndpoint(CloneEndpoint, frozen=True, kw_only=True):
         statement = f"SET {', '.join(timeouts)}".encode()
 
         async def open_connection() -> PacketConnection:
-            connection = await log_in(address, tls, self.user, self.password.encode(), has_small_segments=True)
+            connection = await log_in(
+                address, tls, self.user, self.password.encode(), has_small_segments=True
+            )
             cleanup.callback(connection.socket.close)
             await connection.run_command(_COM_QUERY + statement)
             await connection.run_command(_COM_CLONE)
