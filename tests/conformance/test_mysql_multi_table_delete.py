@@ -2,6 +2,8 @@
 
 import pytest
 
+from ackctl.engines.interface import EngineError
+from ackctl.engines.mysql.connection.sessions import Session
 from tests.support.engine_cluster import wait_until
 
 pytestmark = pytest.mark.mysql
@@ -54,7 +56,9 @@ async def test_restart_of_the_applier_applies_the_delete_and_suspects_its_tables
     await wait_for_repair(primary, replica)
     for table in "pcg":
         assert await replica.execute_as_root(f"SELECT GROUP_CONCAT(id) FROM app.{table}") == "2"
-    assert {"app.p", "app.c"} <= {suspect.table for suspect in replica.engine.suspect_file.suspects}
+    suspects = replica.engine.suspect_file.suspects
+    assert {"app.p", "app.c"} <= {suspect.table for suspect in suspects}
+    assert all(suspect.blocks_promotion and suspect.doubts_reporter for suspect in suspects)
     assert await replica.execute_as_root("SELECT @@global.replica_exec_mode") == "STRICT"
 
 
@@ -88,3 +92,23 @@ async def test_documented_repair_gives_the_replica_the_rows_of_the_primary(serie
     for member in (primary, replica):
         for table in "pcg":
             assert await member.execute_as_root(f"SELECT GROUP_CONCAT(id) FROM app.{table}") == "2"
+
+
+async def test_loss_of_the_control_session_ends_a_repair(mysql_cluster, monkeypatch):
+    """The engine replaces that session without a new connection."""
+    primary, replica, _ = await delete_parent_and_child(mysql_cluster)
+    execute = Session.execute
+
+    async def execute_and_close(session, statement, *parameters):
+        rows = await execute(session, statement, *parameters)
+        if "IDEMPOTENT" in statement:
+            session.close()
+        return rows
+
+    with monkeypatch.context() as patch, pytest.raises(EngineError):
+        patch.setattr(Session, "execute", execute_and_close)
+        await replica.engine.try_start_applier()
+    await replica.wait_for_status(lambda status: not status.is_applier_running)
+    await replica.engine.try_start_applier()
+    await wait_for_repair(primary, replica)
+    assert await replica.execute_as_root("SELECT @@global.replica_exec_mode") == "STRICT"

@@ -16,9 +16,19 @@
 
 **Fix.** Error 1032 is also the only sign of a copy that really lacks a row, so that mode must not stay on. The agent uses it for one transaction, with `UNTIL SQL_AFTER_GTIDS`, and only if
 the failed event deletes from a table that a cascade of the same statement reaches. It first stores every table of that transaction as suspect, so a comparison finds what the mode may have hidden.
-Three such statements in sequence were applied after 2.8 s, and after 7 s when the primary's host was lost just after them (one run each).
+Three such statements in sequence were applied after 2.8 s (one run).
 
-**What stays.** Transactions with over 1,000 events or tagged GTIDs. A failover can promote a repaired copy before its comparison.
+**Two faults of the first version**, found by an independent test (a model):
+
+| Fault | Result | Fix |
+|---|---|---|
+| Both replicas lacked a row that the same transaction updated, and the primary's host was lost | A replica was promoted without the acknowledged update. The two replicas then compared as equal, so nothing reported it. | The suspects block a promotion, and make the copy unproved, so it serves no reads either. |
+| The control session closed during the repair | The engine replaced the session without a new connection, and `IDEMPOTENT` stayed on. | The replacement first restores `STRICT`. |
+
+A repair of only those transactions that consist of deletions would not suffice: a missing parent starts no cascade, so its children would remain.
+An unproved copy needs a comparison of all tables. A narrower state would need a new field in the record, the guard and the model.
+
+**What stays.** Transactions with over 1,000 events or tagged GTIDs. A loss of the primary before the comparison needs `failover --accept-data-loss`.
 
 **Tests.** `test_mysql_multi_table_delete.py`: the repair, a row that is really missing in the next transaction, and the manual repair.
 

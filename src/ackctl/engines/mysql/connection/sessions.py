@@ -148,6 +148,8 @@ class Session:
         self._connection = connection
         connection._encoding = _TEXT_CODEC.name  # type: ignore[attr-defined]
         self.thread_id = 0
+        self.cleanup_statement: str | None = None
+        """If this session closes, a `SerialSession` runs this statement first on its replacement."""
 
     @property
     def is_open(self) -> bool:
@@ -367,6 +369,8 @@ class SerialSession:
                 replacement = await self._connector.open_session(ADMIN_USER)
                 try:
                     await replacement.end_threads([self._session.thread_id])
+                    if self._session.cleanup_statement:
+                        await replacement.execute(self._session.cleanup_statement)
                 except BaseException:
                     replacement.close()
                     raise

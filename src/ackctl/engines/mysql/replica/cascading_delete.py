@@ -1,7 +1,8 @@
 """Applies a multi-table DELETE whose log has child rows that the applier's own cascade has deleted.
 
-Only that transaction may miss rows, and its tables are then compared with the primary's, because the
-same error would show a copy that lacks a row (journal/bugs/replication/multi-table-delete-stops-appliers.md).
+Only that transaction may miss rows. That also hides a row which the copy really lacks, so the copy is
+unproved and is not promoted until a comparison
+(journal/bugs/replication/multi-table-delete-stops-appliers.md).
 """
 
 import asyncio
@@ -27,6 +28,7 @@ MAX_EVENT_COUNT = 1000
 APPLY_TIMEOUT = 5.0
 SUSPECT_REASON = "a multi-table DELETE with ON DELETE CASCADE was applied without checks for missing rows"
 
+_STRICT_MODE_STATEMENT = "SET GLOBAL replica_exec_mode = STRICT"
 _TABLE_MAP_PATTERN = re.compile(r"table_id: ([0-9]+) \((.*)\)", re.DOTALL)
 _CASCADES_QUERY = """
     SELECT CONCAT(unique_constraint_schema, '.', referenced_table_name) AS parent,
@@ -71,7 +73,8 @@ def find_cascaded_tables(tables: Set[str], children: Mapping[str, Set[str]]) -> 
 async def restore_strict_mode(session: Session) -> None:
     """Call for each new connection too, because a cancellation or a crash can interrupt the repair."""
     if await session.read_value("SELECT @@global.replica_exec_mode") != "STRICT":
-        await session.execute("SET GLOBAL replica_exec_mode = STRICT")
+        await session.execute(_STRICT_MODE_STATEMENT)
+    session.cleanup_statement = None
 
 
 async def apply_cascading_delete(session: Session, context: InstanceContext, suspects: SuspectFile) -> None:
@@ -84,7 +87,9 @@ async def apply_cascading_delete(session: Session, context: InstanceContext, sus
     with contextlib.suppress(EngineError, OSError, ValueError, KeyError):
         if not list_filters(channel) and (failure := await _find_failure(session, context, channel)):
             for table in sorted(failure[1]):
-                await asyncio.to_thread(suspects.add_suspect, table, SUSPECT_REASON)
+                await asyncio.to_thread(
+                    suspects.add_suspect, table, SUSPECT_REASON, blocks_promotion=True, doubts_reporter=True
+                )
             gtid = failure[0]
     if gtid:
         await _apply_idempotently(session, gtid)
@@ -131,6 +136,7 @@ async def _find_failure(
 async def _apply_idempotently(session: Session, gtid: str) -> None:
     """After `APPLY_TIMEOUT` the transaction fails again, and the next restart of the applier repeats this."""
     deadline = time.monotonic() + APPLY_TIMEOUT
+    session.cleanup_statement = _STRICT_MODE_STATEMENT
     try:
         await session.execute(
             "SET GLOBAL replica_exec_mode = IDEMPOTENT; START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = %s",
