@@ -81,7 +81,7 @@ Each row recovers the same encrypted clone with MySQL 8.4.2 on 4 cores, on ext4 
 | The same with one instance | 3.0; **4.6** | 9.2; 10.9 | 9.8; 10.1 |
 
 The last row is the cost: smaller batches need more fsyncs, and one cleaner has no spin to save. MySQL gives several instances to any large pool on 8 cores or more.
-In the reference growth at a quarter of the size, on 6 shared cores, the recovery fell from 10.8 and 11.5 s to 7.9 s, and the recipient's load in it from 1.3 to 0.9 cores.
+In the reference growth at a quarter of the size, on 6 shared cores, the recovery took 10.8 and 11.5 s before, and 7.9 and 10.1 s after. The growths took 58 and 58 s, and 53 and 59 s; other pacing changes and other load lay between them.
 
 The variable is read-only, so the server keeps it. A start with fewer pages truncates the doublewrite files before it has repaired torn pages from them.
 Only an instance that was initialized with the option therefore gets it.
