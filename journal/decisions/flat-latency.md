@@ -33,12 +33,14 @@ The budget now starts at 48 MB/s, which gave 9 s, and reads start at the rate th
 | `iops-recipient` | 22 | 32 | 74% |
 | `throttle-donor` | 34, once | 26 | 72%, with the ramp, in a copy of 14 s |
 | `link-donor`, 10 MB/s | | 33 | 84% |
+| `link-recipient`, 10 MB/s | | 36 | 79% |
 | `capacity-halves`, from 120 MB/s | 59 at the change | 73 | 87%, then 86% |
 | `queue-recipient` | 21, in the neighbor's own flushes | 121, and 99 in the baseline | **16%** |
 | `load-doubles` | 30 | 44 | 86%, then 76% |
 
 `cpu-recipient`, with both recipients' hosts and their other program on the same 2 cores, had a ratio of 1.59 and a worst window of **2.95**, from a baseline of 24 ms.
 In `cpu-donor`, with both replicas' hosts on 4 cores and `busy_share=0.2`, the neighbor had 1.02 and 1.24.
+Under `noise` the replacement took 33 s, and 31 s in `throttle-donor`. `capacity-doubles` and `concurrent` did not run.
 
 ## A donor on a queueing disk
 
@@ -66,3 +68,4 @@ The segment size is fixed at the handshake, and costs every MySQL clone about 0.
 
 A neighbor stalled for 1 s about 46 s into its load, without any clone. That fits InnoDB's first adaptive flush, at a tenth of 512 MB of redo: the set-up leaves no dirty page, so all hot pages have the same age.
 The neighbors' redo is now 128 MB, with which no run had such a stall. No run with 512 MB confirmed the cause. The case `contention` is the control for the machine: it loads only hosts that have no instance.
+With two such processes on the 8 shared cores, its ratio was 1.02 over 12 s, which does not explain the ratios above. It has no run at the full size.
