@@ -306,6 +306,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 ### Loss of the store
 
 - [The backup of a lost store succeeded](bugs/recovery/backup-of-missing-store.md)
+- [Restores that never ended, or that ended early](bugs/recovery/restore-of-a-changed-cluster.md)
 - [A lost store's controller split a cluster](bugs/recovery/lost-store-controller-splits-cluster.md)
 - [An old store committed below the floor](bugs/recovery/old-store-lowers-floor.md)
 - [A cluster failed over with a record that was known to be outdated](bugs/recovery/outdated-record-fails-over.md)

@@ -35,3 +35,11 @@ def test_access_errors_name_the_setting_and_no_secret(tmp_path):
     with pytest.raises(BackupError, match=r"backup\.s3_file") as caught:
         BackupAccess(s3_file=str(path)).open_store("s3://bucket")
     assert "hidden" not in str(caught.value)
+
+
+@pytest.mark.parametrize("endpoint", ["", "127.0.0.1:9"])
+def test_an_endpoint_that_is_no_url_is_refused(tmp_path, endpoint):
+    """An empty one, as from a template, must not select Amazon's."""
+    (path := tmp_path / "s3.toml").write_text(f'access_key_id = "a"\nsecret_access_key = "b"\n{endpoint = }')
+    with pytest.raises(BackupError, match="an endpoint that starts with https://"):
+        BackupAccess(s3_file=str(path)).open_store("s3://bucket")

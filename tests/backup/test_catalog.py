@@ -81,7 +81,7 @@ async def get_intervals(repository):
 
 
 async def get_plan(repository, to_time=None, before_gtid=None):
-    _, plan = await plan_restore(repository, to_time, before_gtid)
+    _, plan, _ = await plan_restore(repository, to_time, before_gtid)
     return plan.backup_id, plan.first_segment, plan.last_segment
 
 
@@ -178,3 +178,10 @@ async def test_retention_deletes_all_that_precedes_the_needed_backup(repository)
     assert await repository.list_names("backups") == ["017-15/manifest", "017-15/run/chunk"]
     for directory in (layout.LOG_DIRECTORY, layout.PARTS_DIRECTORY):
         assert [int(name[10:22]) for name in await repository.list_names(directory)] == [16, 17, 18, 19, 20]
+
+
+async def test_a_backup_that_ends_after_the_archive_gets_all_archived_transactions(repository):
+    """Its replica had received 12 transactions, but can have applied only 3."""
+    await write_run(repository, 0, 10)
+    await write_backup(repository, 3, 12)
+    assert await get_plan(repository) == await get_plan(repository, to_time=12) == ("012-3", 4, 10)

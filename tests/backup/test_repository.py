@@ -109,6 +109,15 @@ def test_a_rotation_distributes_a_key_before_it_encrypts(tmp_path):
         open_object(original, "id", "name", new_object)
 
 
+def test_a_rotation_changes_the_target_of_a_link_that_has_a_byte_order_mark(tmp_path):
+    (target := tmp_path / "saved.key").write_text(f"{bytes(32).hex()}\r\n", "utf-8-sig")
+    (path := tmp_path / "backup.key").symlink_to(target)
+    add_key(path)
+    activate_key(path)
+    keys = load_key_file(target)
+    assert list(keys.keys_by_id)[1:] == [KEYS.active_id]
+
+
 @pytest.mark.parametrize("content", [b"", b"abcd\n", b"password\n", b"\xff"])
 def test_an_invalid_key_file_is_refused(tmp_path, content):
     (tmp_path / "key").write_bytes(content)

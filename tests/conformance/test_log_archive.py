@@ -8,9 +8,8 @@ import pytest
 
 from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.config.spec import MysqlSettings
-from ackctl.engines.interface import EngineError
 from ackctl.engines.mysql.archive import replay
-from ackctl.engines.transaction_log import CHUNK_SIZE, MissingLogError, ReplayLimit
+from ackctl.engines.transaction_log import CHUNK_SIZE, MissingLogError, ReplayError, ReplayLimit
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from tests.support.encryption import find_files_with_text
 from tests.support.engine_cluster import EngineCluster
@@ -144,7 +143,7 @@ async def test_a_transaction_that_the_applier_refuses_ends_the_replay(mysql_clus
     start_set = await read_applied_set(primary)
     await primary.execute_as_root("INSERT INTO app.omitted VALUES (1)")
     parts = read_chunks(primary, await read_applied_set(primary) - start_set)
-    with pytest.raises(EngineError, match=r"cannot replay .*error 1146"):
+    with pytest.raises(ReplayError, match=r"cannot replay .*error 1146"):
         await replay_parts(restored, parts)
 
 
@@ -172,5 +171,5 @@ async def test_a_transaction_that_the_applier_never_gets_ends_the_replay(mysql_c
     monkeypatch.setattr(replay, "MAX_IDLE_POLL_COUNT", 5)
     limit = ReplayLimit(None, EMPTY_GTID_SET)
     limit.admit_transaction(str(uuid.uuid4()), 1, 0.0)
-    with pytest.raises(EngineError, match="without applying"):
+    with pytest.raises(ReplayError, match="without applying"):
         await restored.engine.get_transaction_log().replay_parts(iterate_parts([]), limit)

@@ -7,6 +7,7 @@ from ackctl.backup.access import BackupAccess
 from ackctl.backup.chunks import StoredBlock, get_chunk_name
 from ackctl.backup.manifest import read_manifest, read_value
 from ackctl.backup.sources import find_repository
+from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.lab.local.nodes import write_toml_file
 from ackctl.lab.waiting import wait_until
 from tests.support.backups import (
@@ -25,7 +26,10 @@ SLOW_RATE = "40kB/s"
 
 
 def get_engine_settings(engine):
-    return {"mysql": {"encryption": True}} if engine == "mysql" else {"sim": {"data_size": "32MiB"}}
+    if engine == "sim":
+        return {"sim": {"data_size": "32MiB"}}
+    # `ackctl apply` adds no small options, and the default redo log has 2 GiB.
+    return {"mysql": {"encryption": True, "options": SMALL_FOOTPRINT_OPTIONS}}
 
 
 def declare_cluster(fleet, engine, **settings):

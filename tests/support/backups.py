@@ -14,9 +14,9 @@ from ackctl.transport.addresses import parse_address
 TIMEOUT = 300.0
 
 
-def run_as_administrator(fleet, instance, statement):
+def run_as_administrator(fleet, instance, statement, connect=connect_as_root):
     async def run_statement():
-        connection = await connect_as_root(fleet.get_instance(instance).runtime_directory)
+        connection = await connect(fleet.get_instance(instance).runtime_directory)
         try:
             async with connection.cursor() as cursor:
                 await cursor.execute(statement)

@@ -32,7 +32,8 @@ class BackupAccess(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
             # The error can quote a secret.
             raise BackupError(
                 f"backup.s3_file={self.s3_file} is unreadable or invalid; expected TOML with the strings "
-                "access_key_id and secret_access_key, and optionally session_token, endpoint and region"
+                "access_key_id and secret_access_key, and optionally session_token, region "
+                "and an endpoint that starts with https:// or http://"
             ) from None
 
     def open_repository(self, url: str, cluster_name: str, cluster_id: str) -> Repository:

@@ -6,6 +6,9 @@ import functools
 import operator
 import time
 from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from ackctl.backup.errors import BackupError, InvalidObjectError
 from ackctl.backup.layout import get_manifest_name
@@ -38,6 +41,13 @@ class Catalog:
         """Return False if the repository has, or may have, later transactions."""
         is_complete = self.is_end_readable and (interval.run is not None or not self.errors)
         return is_complete and all(run.last.end_time <= interval.end_time for run in self.runs)
+
+
+class RestorePoint(NamedTuple):
+    backup: BackupManifest
+    plan: RestorePlan
+    archived_until: float | None
+    """The `end_time` of the last segment in `plan`, or None if it has none."""
 
 
 async def load_catalog(repository: Repository) -> Catalog:
@@ -80,7 +90,7 @@ async def _find_first_segment(repository: Repository, run: Run, applied_set: Gti
 
 async def plan_restore(
     repository: Repository, to_time: float | None, before_gtid: str | None
-) -> tuple[BackupManifest, RestorePlan]:
+) -> RestorePoint:
     """Raise BackupError if the point is unreachable. Without `to_time` or `before_gtid` it is the newest."""
     before_set = parse_gtid(before_gtid)
     with contextlib.suppress(InvalidObjectError):
@@ -91,21 +101,27 @@ async def plan_restore(
         raise BackupError(
             "; ".join([_describe_refusal(repository, catalog, to_time, before_set), *catalog.errors])
         )
-    backup, run = interval.backup, interval.run
+    backup = interval.backup
+    run = interval.run or archive.find_partial_run(backup, catalog.runs)
     if run is None:
-        return backup, RestorePlan(backup_id=backup.backup_id)
+        return RestorePoint(backup, RestorePlan(backup_id=backup.backup_id), None)
     last_segment = run.last.number
     if before_set:
         last_segment = await search_run(repository, run, lambda segment: before_set <= segment.end_set)
     elif to_time is not None:
         last_segment = await search_run(repository, run, lambda segment: segment.end_time > to_time)
-    return backup, RestorePlan(
+    last = await read_segment(repository, last_segment)
+    if last.is_encrypted:
+        # Encryption can have been declared after the backup.
+        backup = replace(backup, spec=replace(backup.spec, mysql=replace(backup.spec.mysql, encryption=True)))
+    plan = RestorePlan(
         backup_id=backup.backup_id,
         first_segment=await _find_first_segment(repository, run, backup.gtid_set),
         last_segment=last_segment,
         to_time=to_time,
         before_gtid=before_gtid,
     )
+    return RestorePoint(backup, plan, last.end_time or None)
 
 
 def _describe_refusal(

@@ -34,18 +34,18 @@ def create_key_file(path: Path | str) -> None:
 def add_key(path: Path | str) -> None:
     """Append a new key, which only decrypts until activate_key, so that every reader can get it first."""
     keys = [*_read_keys(Path(path)), secrets.token_bytes(KEY_SIZE)]
-    write_private_file(Path(path), _format_keys(keys), is_durable=True)
+    write_private_file(Path(path).resolve(), _format_keys(keys), is_durable=True)
 
 
 def activate_key(path: Path | str) -> None:
     """Move the last key to the first line."""
     *other_keys, last_key = _read_keys(Path(path))
-    write_private_file(Path(path), _format_keys([last_key, *other_keys]), is_durable=True)
+    write_private_file(Path(path).resolve(), _format_keys([last_key, *other_keys]), is_durable=True)
 
 
 def _read_keys(path: Path) -> list[bytes]:
     try:
-        keys = [bytes.fromhex(line) for line in path.read_text().split()]
+        keys = [bytes.fromhex(line) for line in path.read_text("utf-8-sig").split()]
     except OSError as error:
         raise KeyFileError(f"{path}: cannot read the backup key: {error.strerror}") from error
     except ValueError:

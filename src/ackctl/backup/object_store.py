@@ -7,10 +7,11 @@ import secrets
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from pathlib import Path
+from typing import Annotated
 from urllib.parse import unquote, urlsplit
 
 import obstore
-from msgspec import Struct
+from msgspec import Meta, Struct
 from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import LocalStore, S3Store
 
@@ -32,7 +33,7 @@ class S3Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, 
     access_key_id: str
     secret_access_key: str
     session_token: str | None = None
-    endpoint: str | None = None
+    endpoint: Annotated[str, Meta(pattern="^https?://.")] | None = None
     """The URL of an S3-compatible server. The default is Amazon's for `region`."""
     region: str = "us-east-1"
 

@@ -18,6 +18,10 @@ class MissingLogError(Exception):
     """The log cannot supply the next transaction."""
 
 
+class ReplayError(Exception):
+    """The engine has refused an archived transaction."""
+
+
 class LogCursor(Struct, frozen=True):
     file_name: str
     offset: int = 0

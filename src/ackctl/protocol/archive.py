@@ -63,6 +63,8 @@ class Segment(Struct, frozen=True, kw_only=True):
     """These and all earlier transactions."""
     end_time: float
     """Every transaction that was acknowledged before this time is in `end_set`."""
+    is_encrypted: bool = False
+    """`mysql.encryption` was declared at this segment or an earlier one, so a replay can need a keyring."""
 
     @property
     def start_set(self) -> GtidSet:
@@ -154,6 +156,18 @@ def select_interval(
             if item.start_time - TIME_RESOLUTION <= to_time <= item.end_time + TIME_RESOLUTION
         ]
     return max(intervals, key=lambda item: (item.end_time, item.start_time), default=None)
+
+
+def find_partial_run(backup: BackupManifest, runs: Sequence[Run]) -> Run | None:
+    """Return the run that ends during `backup`. Its replica need not have applied all of that run."""
+    return next(
+        (
+            run
+            for run in runs
+            if run.first.start_set <= backup.gtid_set <= run.last.end_set <= backup.max_gtid_set
+        ),
+        None,
+    )
 
 
 def describe_intervals(intervals: Sequence[RestorableInterval]) -> str:

@@ -13,6 +13,7 @@ from ackctl.agent.timing import Backoff
 from ackctl.backup.errors import InvalidObjectError, ObjectExistsError, UnknownKeyError
 from ackctl.backup.repository import Repository
 from ackctl.backup.segments import SegmentUpload, find_last_number, read_segment
+from ackctl.config.spec import MysqlSettings
 from ackctl.engines.transaction_log import MissingLogError
 from ackctl.protocol.archive import AcknowledgedSet, ArchiveStep, Segment, decide_archive_step
 from ackctl.protocol.archive_status import ArchiveStatus
@@ -173,6 +174,7 @@ class Archiver:
             await upload.add_chunk(chunk.data)
             gtid_set, needed_set = gtid_set | chunk.gtid_set, needed_set - chunk.gtid_set
             end_time, pending_size = chunk.last_commit_time or end_time, chunk.cursor.pending_size
+        settings = self._instance.configuration.engine_settings
         segment = Segment(
             number=last.number + 1,
             run_number=last.run_number,
@@ -180,6 +182,8 @@ class Archiver:
             gtid_set=gtid_set,
             end_set=last.end_set | gtid_set,
             end_time=end_time if needed_set else acknowledged.time,
+            is_encrypted=last.is_encrypted
+            or (isinstance(settings, MysqlSettings) and bool(settings.encryption)),
         )
         await upload.commit_segment(segment)
         self._last = segment

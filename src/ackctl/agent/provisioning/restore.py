@@ -24,6 +24,7 @@ from ackctl.backup.manifest import read_manifest
 from ackctl.backup.repository import Repository
 from ackctl.engines.interface import EngineError
 from ackctl.engines.restored_copy import get_restore_marker_path
+from ackctl.engines.transaction_log import ReplayError
 from ackctl.protocol.backup import UNUSABLE_BACKUP_PREFIX, RestoreOrder, find_unrecorded_set
 from ackctl.protocol.instance.activity import Activity, ActivityKind, ActivityState
 from ackctl.protocol.observation import CloneProgress, InstanceState
@@ -56,6 +57,7 @@ class Restore:
         self._relay = RelayProcess(instance.engine.context.runtime_directory, MEMBER_DIRECTORY_NAME)
         self._progress = CloneProgress(attempt=0, total_bytes=order.data_size)
         self._start_count = 0
+        self._replay_error: str | None = None
 
     async def run(self) -> str | None:
         """Resume from the state of the files. Return the cause of a failure."""
@@ -149,9 +151,15 @@ class Restore:
         return False
 
     async def _try_to_complete_data(self) -> bool:
-        """Return False if the server has exited, which does not cost the copy."""
+        """Return False if the server must start again, which does not cost the copy."""
         try:
             await self._complete_data()
+        except ReplayError as error:
+            # A shutdown also stops the applier. An error that recurs after a restart would do so on any host.
+            if str(error) == self._replay_error:
+                raise InvalidObjectError(str(error)) from error
+            self._replay_error = str(error)
+            return False
         except EngineError:
             await asyncio.sleep(RETRY_DELAY)  # Its sessions end before its process.
             if self._instance.has_process() or self._start_count >= MAX_START_COUNT:

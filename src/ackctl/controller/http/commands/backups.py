@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import create_not_found_error
 from ackctl.controller.state.schema import NewEvent, StoredCluster
-from ackctl.protocol.archive import format_time
+from ackctl.protocol.archive import TIME_RESOLUTION, format_time
 from ackctl.protocol.backup import RestoreOrder
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.record import ClusterRecord, Recovering
@@ -61,9 +62,10 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
     cache, name = context.cache, request.cluster
     if request.to_time is not None and request.before_gtid is not None:
         raise ValidationError("a restore takes to_time or before_gtid, but not both")
+    target_time = time.time() if request.to_time is None else request.to_time
     try:
         repository = await open_source(context, request.source)
-        manifest, plan = await plan_restore(repository, request.to_time, request.before_gtid)
+        manifest, plan, archived_until = await plan_restore(repository, request.to_time, request.before_gtid)
     except BackupError as error:
         raise RequestError("invalid", f"cannot restore {request.source}: {error}") from error
     validate_cluster(name, manifest.spec)
@@ -75,6 +77,15 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
         engine_version=manifest.engine_version,
         data_size=manifest.data_size,
     )
+    if archived_until is None:
+        context.warnings.append(
+            f"{name}: no archive continues backup {plan.backup_id}, so it lacks the commits "
+            f"that {manifest.instance} had not applied"
+        )
+    elif not plan.before_gtid and archived_until + TIME_RESOLUTION < target_time:
+        context.warnings.append(
+            f"{name}: the archive ends at {format_time(archived_until)}, so it can lack any later commit"
+        )
     if request.dry_run:
         context.warnings.append(
             f"{name}: the estimate and the disk space omit the {format_size(manifest.data_size)} "

@@ -16,7 +16,7 @@ from ackctl.engines.mysql.formats.logged_transactions import iterate_transaction
 from ackctl.engines.mysql.replica.applier_error import add_worker_error
 from ackctl.engines.mysql.replica.empty_xa import prepare_empty_branch
 from ackctl.engines.mysql.replica.replication import read_channel
-from ackctl.engines.transaction_log import ReplayLimit
+from ackctl.engines.transaction_log import ReplayError, ReplayLimit
 from ackctl.protocol.gtid import GtidSet
 
 MAX_RELAY_LOG_SIZE = 512 * 1024**2
@@ -82,12 +82,12 @@ async def _apply_relay_log(session: Session, context: InstanceContext, path: Pat
                 cause = (await add_worker_error(session, channel))[
                     "Last_SQL_Error"
                 ] or "the applier was stopped"
-                raise EngineError(f"cannot replay {gtid_set - executed_set}: {cause}")
+                raise ReplayError(f"cannot replay {gtid_set - executed_set}: {cause}")
             await session.execute("START REPLICA SQL_THREAD")
         is_idle = executed_set == previous_set and await _is_applier_idle(session, channel)
         idle_poll_count, previous_set = idle_poll_count + 1 if is_idle else 0, executed_set
         if idle_poll_count >= MAX_IDLE_POLL_COUNT:
-            raise EngineError(
+            raise ReplayError(
                 f"the applier has read the archived log without applying {gtid_set - executed_set}"
             )
         await asyncio.sleep(POLL_INTERVAL)
