@@ -57,6 +57,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Open sessions read stale rows while an instance's monitor was blocked](decisions/fallback-supervision.md)
 - [Identity and recovery](decisions/identity-and-recovery.md)
 - [The agent's idle CPU time](decisions/idle-cpu.md)
+- [The controller's CPU time with large GTID sets](decisions/control-plane-cost.md)
 - [Finding an older data volume by InnoDB's own GTIDs](decisions/innodb-gtids-after-a-crash.md). **Partly superseded** by [unproved-copies](decisions/unproved-copies.md).
 - [A copy whose volumes cannot be proved takes no clients](decisions/unproved-copies.md)
 - [Noticing a rollback during a start, and a machine that is restored with its memory](decisions/restored-machines.md)

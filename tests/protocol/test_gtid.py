@@ -48,6 +48,7 @@ def test_operators_match_plain_sets(left_intervals, right_intervals):
     for operation in (operator.or_, operator.sub, operator.and_):
         assert_represents(operation(left, right), operation(plain_left, plain_right))
     assert (left <= right) == (plain_left <= plain_right)
+    assert left.count_lead(right) == len(plain_left) - len(plain_right)
     assert (left == right) == (plain_left == plain_right)
 
 

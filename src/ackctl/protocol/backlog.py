@@ -25,5 +25,5 @@ def select_failover_backlogs(
     replicas: Iterable[tuple[GtidSet, Backlog]], committed_set: GtidSet, commit_rate: float
 ) -> list[Backlog]:
     """`replicas` has held sets. A replica whose receiver is behind lacks commits, and cannot be promoted."""
-    min_held_count = len(committed_set) - MAX_REPORT_SKEW * commit_rate - MAX_IDLE_COMMIT_COUNT
-    return [backlog for held_set, backlog in replicas if len(held_set) >= min_held_count]
+    max_lead = MAX_REPORT_SKEW * commit_rate + MAX_IDLE_COMMIT_COUNT
+    return [backlog for held_set, backlog in replicas if committed_set.count_lead(held_set) <= max_lead]

@@ -20,7 +20,11 @@ Entry = tuple[str, tuple[Interval, ...]]
 """An origin and its intervals."""
 
 PARSED_ENTRY_CACHE_SIZE = 65_536
+INTERNED_ENTRY_CACHE_SIZE = 1 << 20
+"""Covers 400 clusters with 2,000 origins each."""
 MAX_UNDIVIDED_ENTRY_COUNT = 4
+MIN_LARGE_ENTRY_COUNT = 16
+"""Smaller sets are neither interned nor sent as patches."""
 
 _INTERVAL_PATTERN = re.compile(r"([0-9]+)(?:-([0-9]+))?")
 _TAG_PATTERN = re.compile(r"[a-z_][a-z0-9_]{0,31}")
@@ -97,6 +101,16 @@ def _parse_entries(text: str) -> tuple[Entry, ...]:
     return GtidSet.from_intervals(intervals).entries
 
 
+@functools.lru_cache(INTERNED_ENTRY_CACHE_SIZE)
+def _intern_entry(entry: Entry) -> Entry:
+    return entry
+
+
+def intern_entries(entries: tuple[Entry, ...]) -> tuple[Entry, ...]:
+    """Return equal entries that other sets share, so that they are stored once and compared by identity."""
+    return tuple(map(_intern_entry, entries))
+
+
 class GtidSet(Struct, frozen=True, array_like=True):
     """Maps each origin (`uuid` or `uuid:tag`) to sorted, disjoint, non-adjacent intervals."""
 
@@ -153,6 +167,10 @@ class GtidSet(Struct, frozen=True, array_like=True):
     def get_last_number(self, origin: str) -> int:
         """Return 0 if the set has no transaction of `origin`."""
         return intervals[-1][1] if (intervals := self._get_intervals(origin)) else 0
+
+    def count_lead(self, other: "GtidSet") -> int:
+        """Return `len(self) - len(other)`, without counting the origins in which they agree."""
+        return len(self - other) - len(other - self)
 
     def iterate_gaps(self) -> Iterator[tuple[str, int, int]]:
         """Yield the numbers that the set lacks before each of its intervals."""

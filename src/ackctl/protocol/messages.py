@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from ackctl.protocol.configuration import Configuration
 from ackctl.protocol.disk import HostDisk
-from ackctl.protocol.gtid import GtidSet
+from ackctl.protocol.gtid import Entry, GtidSet
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.pacing import DeclaredCapacity, HostCapacity
@@ -15,6 +15,9 @@ PROTOCOL_VERSION = 5
 LEASE_PROBE = b"lease"
 """The payload of a ping that a controller answers only while it holds its lease in the store."""
 
+GtidPatch = dict[int, Entry]
+"""By index, the entries that differ from those of the previous set, which has as many."""
+
 
 class Subscribe(Struct, frozen=True, tag=True):
     """Add and remove clusters. The agent at once reports every instance of the added ones."""
@@ -23,6 +26,8 @@ class Subscribe(Struct, frozen=True, tag=True):
     removed_clusters: tuple[str, ...] = ()
     capacity: DeclaredCapacity | None = None
     """Of the agent's host. None if it is unchanged."""
+    accepts_gtid_patches: bool = False
+    """True enables `Report.gtid_patches` for the rest of the connection."""
 
 
 class Configure(Struct, frozen=True, tag=True):
@@ -68,6 +73,8 @@ class Report(Struct, frozen=True, tag=True):
     """None if no limit is known."""
     spare_core_count: float | None = None
     """The cores that a new clone could expect on the host. Only estimates use it."""
+    gtid_patches: dict[str, dict[str, GtidPatch]] = {}
+    """By instance and field. That field of the observation is empty until `report_patches` restores it."""
 
 
 ControllerMessage = Subscribe | Configure | StoreSummary | Watch | LogHold

@@ -25,6 +25,7 @@ from ackctl.protocol.messages import (
     Subscribe,
 )
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.report_patches import ReportEncoder
 from ackctl.protocol.timeouts import TIMEOUTS
 
 MAX_CLOSE_REASON_LENGTH = 120
@@ -57,6 +58,7 @@ class ControllerStream:
         self._unconfirmed_clusters: list[str] = []
         self._has_pending_report = asyncio.Event()
         self._sent_disk: HostDisk | None = None
+        self._encoder: ReportEncoder | None = None
 
     async def serve(self, request: web.Request) -> web.StreamResponse:
         try:
@@ -100,6 +102,8 @@ class ControllerStream:
 
     def _handle_message(self, message: ControllerMessage) -> None:
         if isinstance(message, Subscribe):
+            if message.accepts_gtid_patches and self._encoder is None:
+                self._encoder = ReportEncoder()
             if message.capacity:
                 self._host.jobs.declared_capacity = message.capacity
             added_clusters = set(message.added_clusters)
@@ -146,6 +150,8 @@ class ControllerStream:
                 self._sent_disk = self._host.disk.report
                 self._unsent_observations.clear()
                 self._unconfirmed_clusters.clear()
+                if self._encoder:
+                    report = self._encoder.extract_patches(report)
                 await self._socket.send_bytes(msgspec.msgpack.encode(report))
                 if self._probe.take_ping(time.monotonic()):
                     await self._socket.ping(LEASE_PROBE)

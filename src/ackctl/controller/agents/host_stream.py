@@ -28,6 +28,7 @@ from ackctl.protocol.messages import (
 )
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.pacing import DeclaredCapacity
+from ackctl.protocol.report_patches import ReportDecoder
 from ackctl.transport.settings import SettingsError
 
 MIN_RECONNECT_DELAY = 0.05
@@ -184,12 +185,13 @@ class HostStream:
             self._agent_clusters, self._sent_capacity = set(), DeclaredCapacity()
             self._outbox.clear()
             self._request_subscription_update()
+            decoder = ReportDecoder()
             sender = asyncio.create_task(self._send_messages(socket))
             try:
                 await self._send_reading(socket)
                 async for frame in socket:
                     if frame.type is aiohttp.WSMsgType.BINARY:
-                        self._handle_report(_DECODER.decode(frame.data))
+                        self._handle_report(decoder.apply_patches(_DECODER.decode(frame.data)))
                     elif frame.type is not aiohttp.WSMsgType.PING:
                         break
                     elif token := decode_token(frame.data):
@@ -232,7 +234,9 @@ class HostStream:
                 messages.append(Subscribe(removed_clusters=tuple(removed_clusters)))
             # A cluster that was removed and added again since the last message needs a new initial report.
             if added_clusters := self._clusters - self._observations.keys():
-                messages.append(Subscribe(added_clusters=tuple(added_clusters), capacity=self._capacity))
+                messages.append(
+                    Subscribe(tuple(added_clusters), capacity=self._capacity, accepts_gtid_patches=True)
+                )
                 self._observations.update({cluster: {} for cluster in added_clusters})
             self._agent_clusters = set(self._clusters)
         messages += self._outbox.values()

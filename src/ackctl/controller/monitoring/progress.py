@@ -110,7 +110,7 @@ def _count_backlog(view: ClusterView, replica: InstanceRecord) -> int | None:
     primary, observation = view.primary_observation, view.get_live_observation(replica)
     if primary is None or observation is None or not replica.has_data:
         return None
-    return max(0, len(primary.applied_set) - len(observation.applied_set))
+    return max(0, primary.applied_set.count_lead(observation.applied_set))
 
 
 def _subtract_elapsed(expected_seconds: float, elapsed_seconds: float) -> float:

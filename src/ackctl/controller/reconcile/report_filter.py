@@ -46,5 +46,7 @@ def get_pass_delay(
     uuid = steady_primary.incarnation
     if previous.held_set.exclude_uuid(uuid) != observation.held_set.exclude_uuid(uuid):
         return FOREIGN_TRANSACTION_DELAY if observation.purged_set <= previous.held_set else 0.0
-    has_same_gaps = list(previous.held_set.iterate_gaps()) == list(observation.held_set.iterate_gaps())
-    return None if has_same_gaps else 0.0
+    previous_gaps, gaps = (
+        list(item.held_set.select_uuid(uuid).iterate_gaps()) for item in (previous, observation)
+    )
+    return None if previous_gaps == gaps else 0.0

@@ -51,7 +51,7 @@ class Table(Generic[ValueT]):
         revision = self.get_revision(name)
         if entry.revision <= revision and not allows_older:
             return
-        value = schema.decode_entry(entry, self._value_type)
+        value = schema.decode_entry(entry, self._value_type).intern_gtid_sets()
         self._revisions[name] = entry.revision
         if value != self.values.get(name):
             self.values[name] = value

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Collection
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -14,6 +14,7 @@ from ackctl.config.spec import HostSpec
 from ackctl.controller.monitoring.measurement import ResizeMeasurement
 from ackctl.controller.rollouts.state import Rollout
 from ackctl.protocol.configuration import Version
+from ackctl.protocol.gtid import MIN_LARGE_ENTRY_COUNT, GtidSet, intern_entries
 from ackctl.protocol.messages import PROTOCOL_VERSION
 from ackctl.protocol.migrations import (
     FORMAT_VERSION,
@@ -57,6 +58,10 @@ class StoredValue(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     def migrate_v4(document: Document) -> None:
         """Edit a value of format version 2 to 4 into one of version 5."""
 
+    def intern_gtid_sets(self) -> Self:
+        """Return an equal value for the cache."""
+        return self
+
 
 class QueuedClone(Struct, frozen=True, order=True, kw_only=True, forbid_unknown_fields=True):
     """A clone that waits for a budget. The field order is the queue order."""
@@ -96,6 +101,14 @@ class StoredCluster(StoredValue, frozen=True, kw_only=True):
     @property
     def summary_version(self) -> Version:
         return Version(self.record.version.epoch, self.summary_number)
+
+    def intern_gtid_sets(self) -> Self:
+        """Each pass compares the checkpoint with every reported set."""
+        durability = self.record.durability
+        if len(entries := durability.checkpoint.entries) < MIN_LARGE_ENTRY_COUNT:
+            return self
+        durability = replace(durability, checkpoint=GtidSet(intern_entries(entries)))
+        return replace(self, record=replace(self.record, durability=durability))
 
     def declare_record(self, record: ClusterRecord, *, is_resize: bool) -> "StoredCluster":
         """Replace the record by the result of a command."""

@@ -80,10 +80,8 @@ def _check_replica(
     is_demotion = old is view.primary and after.primary != view.record.primary and not view.record.failover
     if new.is_caught_up and not old.is_caught_up and not is_demotion:
         barrier = view.get_barrier()
-        require(
-            barrier is not None and view.has_applied(old, barrier),
-            f"rule 3: {name} has not applied barrier={barrier}",
-        )
+        if barrier is None or not view.has_applied(old, barrier):
+            raise UnsafeTransitionError(f"rule 3: {name} has not applied barrier={barrier}")
     if isinstance(role, ReplicaRole) and role != old.configuration.role:
         require(new.is_caught_up or not role.serving, f"rule 3: {name} serves before it has caught up")
         if role.source:

@@ -284,10 +284,10 @@ def _check_durability(view: ClusterEvidence, after: ClusterRecord) -> None:
     )
     dropped_members = sorted(old.active_members - new.ack_set)
     require(not dropped_members, f"rule 5: {dropped_members} can still ack, but leave ack_set")
-    require(
-        old.checkpoint | barrier == new.checkpoint,
-        f"rule 5: checkpoint={new.checkpoint} must gain exactly barrier={barrier}",
-    )
+    if old.checkpoint | barrier != new.checkpoint:  # `require` would format thousands of origins.
+        raise UnsafeTransitionError(
+            f"rule 5: checkpoint={new.checkpoint} must gain exactly barrier={barrier}"
+        )
     require(
         new.passed_barrier == view.primary.configuration.version,
         f"rule 2: passed_barrier={new.passed_barrier} is not the version of the barrier",
