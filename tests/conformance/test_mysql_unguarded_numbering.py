@@ -148,6 +148,36 @@ async def test_logged_statements_show_a_conversion_between_two_scans(series_clus
         assert await list_new_suspects(primary, f"USE app; {case}") == expected_tables, case
 
 
+@pytest.mark.parametrize("is_logged", [True, False])
+async def test_only_a_redefined_operand_can_make_an_independent_table_suspect(mysql_cluster, is_logged):
+    """A false suspect blocks a failover until the comparison of the table."""
+    (primary,) = await start_cluster(mysql_cluster)
+    redefinitions = "ALTER TABLE {0} MODIFY note CHAR(9); ALTER TABLE {0} CHANGE COLUMN note memo CHAR(20)"
+    cases = {
+        "unrelated": redefinitions,
+        "operand": "ALTER TABLE {0} MODIFY COLUMN `A` TIMESTAMP; ALTER TABLE {0} MODIFY b INT",
+        "indirect": "ALTER TABLE {0} MODIFY v DATETIME AS (t + INTERVAL 0 DAY); ALTER TABLE {0} MODIFY b INT",
+    }
+    for name in cases:
+        await primary.execute_as_root(
+            f"SET sql_log_bin = {int(is_logged)}; CREATE TABLE app.{name} (a DATETIME, t TIMESTAMP, "
+            "note CHAR(1), v DATETIME AS (a), b INT AS (HOUR(v)) STORED) TABLESPACE innodb_system"
+        )
+    if not is_logged:
+        await primary.engine.disconnect()
+        await primary.engine.connect()
+        await wait_for_first_check(primary)
+    check = primary.engine._connection.maintenance._numbering_check
+
+    async def has_examined_tables():
+        await check.examine_log()
+        return [name for name, table in check._position.tracked_tables.items() if not table.is_changed]
+
+    await wait_until(has_examined_tables, lambda names: len(names) == len(cases))
+    statements = "; ".join(case.format(f"app.{name}") for name, case in cases.items())
+    assert sorted(await list_new_suspects(primary, statements)) == ["app.indirect", "app.operand"]
+
+
 async def test_listed_table_is_suspected_after_a_rename_and_a_conversion(mysql_cluster):
     """The log of an adopted or cloned server lacks the table's creation."""
     (primary,) = await start_cluster(mysql_cluster)

@@ -37,3 +37,7 @@ The scan costs one session and at most 0.2% of its time, or one scan a minute. I
 **Tests.** `test_mysql_diverging_statements.py`, in which `test_stored_generated_column_of_a_timestamp_is_equal_on_all_copies` is expected to fail.
 
 **Later.** Partly superseded by [a later decision](../../decisions/refusing-diverging-ddl.md).
+
+**False suspects.** An independent test (a model) ran two consecutive `MODIFY` statements for unrelated columns of a table with a safe stored column, and then destroyed the primary. The failover was blocked:
+the first statement counted as one that may make the table dependent, and the second as its conversion. The tracker now keeps the words of a table's expressions, and only a column among them counts.
+That also closed a miss: a new expression of a virtual column that a stored one reads, followed by the stored column's conversion.

@@ -3,12 +3,14 @@
 A periodic scan of the dictionary misses a table that is created or renamed, and then converted.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 
 import msgspec
 from msgspec.structs import replace
 
+from ackctl.engines.mysql.checks.dependent_tables import list_expression_words
 from ackctl.engines.mysql.checks.logged_statements import LoggedStatement
 from ackctl.engines.mysql.connection.sessions import Session
 from ackctl.engines.mysql.formats.session_dependence import find_dependent_parts
@@ -34,6 +36,12 @@ class TrackedTable(msgspec.Struct, frozen=True, omit_defaults=True):
     """A statement has redefined a column without an expression while the table may have been dependent."""
     is_independent: bool = False
     """Its stored columns do not depend on the session, but a new type of a base column can change that."""
+    expression_words: frozenset[str] | None = None
+    """Of all its generated columns, if they are known. They include the name of each base column."""
+
+    def may_be_base_column(self, name: str) -> bool:
+        words = self.expression_words
+        return words is None or name in words or not re.fullmatch(r"\w+", name, re.ASCII)
 
 
 class Dependence(Enum):
@@ -67,21 +75,23 @@ def _classify_creation(statement: TableStatement) -> TrackedTable | None:
     return TrackedTable(is_changed=True, is_independent=not is_dependent)
 
 
-def _classify_definition(table: TableDefinition) -> Dependence:
+def _classify_definition(table: TableDefinition | None) -> Dependence:
+    if table is None:
+        return Dependence.MISSING_TABLE
     if _may_be_dependent(lambda: table):
         return Dependence.DEPENDENT
     has_stored_column = any(column.is_stored for column in table.columns.values())
     return Dependence.INDEPENDENT if has_stored_column else Dependence.NO_STORED_COLUMN
 
 
-async def _read_dependence(session: Session, name: str) -> Dependence:
+async def _read_definition(session: Session, name: str) -> TableDefinition | None:
     """Each of the two parts of `name` can contain a dot."""
     for index in (index for index, character in enumerate(name) if character == "."):
         queries = list_definition_queries((name[:index], name[index + 1 :]))
         results = [await session.execute(query, *parameters) for query, parameters in queries]
         if tables := build_definitions([[row.values() for row in rows] for rows in results]):
-            return _classify_definition(next(iter(tables.values())))
-    return Dependence.MISSING_TABLE
+            return next(iter(tables.values()))
+    return None
 
 
 class ConversionTracker:
@@ -95,6 +105,7 @@ class ConversionTracker:
     ) -> None:
         self._has_baseline = has_baseline
         self.tables = dict(tables)
+        self._definitions: dict[str, TableDefinition | None] = {}
         self._has_lowercase_names = has_lowercase_names
 
     def _join_name(self, *parts: str) -> str:
@@ -146,10 +157,15 @@ class ConversionTracker:
         redefines_column = any(item[0] in ("modify", "change") and "as" not in item for item in clauses)
         table = self.tables.get(name)
         may_be_dependent = not self._has_baseline or (table is not None and not table.is_independent)
-        if "stored" in map(str.lower, logged.tokens) or (redefines_column and (table or may_be_dependent)):
+        words = set(map(str.lower, logged.tokens))
+        redefines_base_column = table and any(
+            map(table.may_be_base_column, statement.list_redefined_columns())
+        )
+        if "stored" in words or redefines_base_column or (redefines_column and may_be_dependent):
             self._mark_changed(name, may_be_converted=redefines_column and may_be_dependent)
         elif table:
-            self.tables[name] = replace(table, is_changed=True)
+            expression_words = None if words & {"as", "rename"} else table.expression_words
+            self.tables[name] = replace(table, is_changed=True, expression_words=expression_words)
         if not statement.moves_rows:
             return
         if operand := _find_operand(_find_operand(logged.tokens[2:], "with"), "table"):
@@ -171,7 +187,8 @@ class ConversionTracker:
 
     async def read_changed_tables(self, session: Session) -> dict[str, Dependence]:
         changed_names = [name for name, table in self.tables.items() if table.is_changed]
-        return {name: await _read_dependence(session, name) for name in changed_names}
+        self._definitions = {name: await _read_definition(session, name) for name in changed_names}
+        return {name: _classify_definition(table) for name, table in self._definitions.items()}
 
     def pop_converted_tables(self, dependence: dict[str, Dependence], *, is_current: bool) -> list[str]:
         """`dependence` is from `read_changed_tables`. If `is_current`, it is as of the last statement."""
@@ -185,8 +202,9 @@ class ConversionTracker:
                 continue
             if state is Dependence.DEPENDENT:
                 self.tables[name] = TrackedTable(may_be_converted=may_be_converted)
-            elif state is Dependence.INDEPENDENT:
-                self.tables[name] = TrackedTable(is_independent=True)
+            elif state is Dependence.INDEPENDENT and (definition := self._definitions[name]):
+                words = list_expression_words([str(item.expression) for item in definition.columns.values()])
+                self.tables[name] = TrackedTable(is_independent=True, expression_words=words)
             else:
                 del self.tables[name]
         return converted_names

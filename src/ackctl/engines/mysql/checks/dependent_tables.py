@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import re
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -35,9 +37,10 @@ _EXPRESSION_CONDITIONS = {
     "table_constraints": "constraint_type = 'CHECK'",
 }
 """The server omits all other tables. Decoding their columns would occupy the agent's event loop."""
-_STORED_COLUMNS_QUERY = f"""
-    SELECT DISTINCT CONCAT(table_schema, '.', table_name) AS name FROM information_schema.columns
-    WHERE generation_expression != '' AND INSTR(extra, 'STORED') AND {USER_SCHEMA_CONDITION}
+_GENERATED_COLUMNS_QUERY = f"""
+    SELECT CONCAT(table_schema, '.', table_name) AS name, generation_expression AS expression,
+        INSTR(extra, 'STORED') AS is_stored
+    FROM information_schema.columns WHERE generation_expression != '' AND {USER_SCHEMA_CONDITION}
 """
 _COUNTERS_QUERY = """
     SHOW GLOBAL STATUS WHERE variable_name IN ('Com_alter_table', 'Com_create_table', 'Com_rename_table')
@@ -57,7 +60,8 @@ class Baseline(NamedTuple):
     """The tables whose creation can precede the binary log, as after an adoption or a clone."""
 
     dependent_tables: frozenset[str]
-    tables_with_stored_columns: frozenset[str]
+    tables_with_stored_columns: dict[str, frozenset[str] | None]
+    """With the result of `list_expression_words` for each."""
     counts: StatementCounts
     """As of the end of the scan."""
 
@@ -67,11 +71,22 @@ async def read_statement_counts(session: Session) -> StatementCounts:
     return StatementCounts(counts["Com_alter_table"], counts["Com_create_table"], counts["Com_rename_table"])
 
 
+def list_expression_words(expressions: Sequence[str]) -> frozenset[str] | None:
+    """The words include each operand's name. Return None for non-ASCII text, which needs a collation."""
+    text = " ".join(expressions).lower()
+    return frozenset(re.findall(r"\w+", text)) if text.isascii() else None
+
+
 async def _read_baseline(session: Session) -> Baseline:
-    stored_names = frozenset(row["name"] for row in await session.execute(_STORED_COLUMNS_QUERY))
+    rows, expressions = await session.execute(_GENERATED_COLUMNS_QUERY), defaultdict[str, list[str]](list)
+    for row in rows:
+        expressions[row["name"]].append(row["expression"])
+    stored_names = frozenset(row["name"] for row in rows if row["is_stored"])
     dependent_names = await list_dependent_tables(session) if stored_names else []
     return Baseline(
-        stored_names.intersection(dependent_names), stored_names, await read_statement_counts(session)
+        stored_names.intersection(dependent_names),
+        {name: list_expression_words(expressions[name]) for name in stored_names},
+        await read_statement_counts(session),
     )
 
 

@@ -144,8 +144,8 @@ def _is_baseline_valid_at(baseline: Baseline, position: _Position) -> bool:
 
 def _build_tracked_tables(baseline: Baseline) -> dict[str, TrackedTable]:
     return {
-        name: TrackedTable(is_independent=name not in baseline.dependent_tables)
-        for name in baseline.tables_with_stored_columns
+        name: TrackedTable(is_independent=name not in baseline.dependent_tables, expression_words=words)
+        for name, words in baseline.tables_with_stored_columns.items()
     }
 
 

@@ -31,6 +31,12 @@ class TableStatement(NamedTuple):
         """Omit the partitioning, which follows the last clause without a comma."""
         return split_list(self.nodes[: _find_words(self.nodes, "partition", "by")])
 
+    def list_redefined_columns(self) -> list[str]:
+        """Return the previous name of the column of each MODIFY and CHANGE."""
+        clauses = self.list_clauses()
+        operands = (*_iterate_operands(clauses, "modify"), *_iterate_operands(clauses, "change"))
+        return [_get_name(node) for operand in operands for node in operand[:1]]
+
     @property
     def sets_counter(self) -> bool:
         return any(
