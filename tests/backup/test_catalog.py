@@ -185,3 +185,22 @@ async def test_a_backup_that_ends_after_the_archive_gets_all_archived_transactio
     await write_run(repository, 0, 10)
     await write_backup(repository, 3, 12)
     assert await get_plan(repository) == await get_plan(repository, to_time=12) == ("012-3", 4, 10)
+
+
+@pytest.mark.parametrize("damaged_numbers", [[15], range(11, 19)])
+async def test_damaged_segments_prevent_only_the_restores_that_need_them(
+    repository, tmp_path, damaged_numbers
+):
+    """Each search of the run begins at segment 15."""
+    await write_run(repository, 0, 30)
+    await write_backup(repository, 3, 5)
+    await write_backup(repository, 20, 22)
+    for number in damaged_numbers:
+        get_path(tmp_path, number).write_bytes(b"")
+    assert await get_plan(repository, to_time=30) == ("022-20", 21, 30)
+    assert await get_plan(repository, to_time=9.5) == ("005-3", 4, 10)
+    for number in damaged_numbers:
+        with pytest.raises(BackupError, match=layout.get_segment_name(damaged_numbers[0])):
+            await get_plan(repository, to_time=number - 0.5)
+    assert await apply_retention(repository, await load_catalog(repository), 25)
+    assert await get_plan(repository, to_time=30) == ("022-20", 21, 30)

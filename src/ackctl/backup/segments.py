@@ -1,6 +1,7 @@
 """The objects of the log archive. A segment exists once its own object does, which is written last."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import AsyncIterator, Callable
 
@@ -134,14 +135,23 @@ async def _find_first_readable(repository: Repository, unreadable_number: int, l
     return low
 
 
+async def _read_first_valid(repository: Repository, numbers: range) -> Segment | None:
+    for number in numbers:
+        with contextlib.suppress(InvalidObjectError):
+            return await read_segment(repository, number)
+    return None
+
+
 async def search_run(repository: Repository, run: Run, is_reached: Callable[[Segment], bool]) -> int:
-    """Return the number of the first segment for which the monotonic `is_reached` holds, or of the last."""
+    """Return the number of the first segment for which the monotonic `is_reached` holds, or of the last.
+
+    If damaged segments directly precede that one, return the first of them, for which it may hold.
+    """
     low, high = run.first.number, run.last.number
     while low < high:
         middle = (low + high) // 2
-        low, high = (
-            (low, middle) if is_reached(await read_segment(repository, middle)) else (middle + 1, high)
-        )
+        segment = await _read_first_valid(repository, range(middle, high))
+        low, high = (segment.number + 1, high) if segment and not is_reached(segment) else (low, middle)
     return low
 
 
