@@ -10,6 +10,7 @@ from msgspec import UNSET
 from ackctl.agent.archive import archiver, maintenance
 from ackctl.backup.access import BackupAccess
 from ackctl.backup.catalog import load_catalog
+from ackctl.backup.errors import StorageError
 from ackctl.backup.keys import create_key_file
 from ackctl.backup.segments import read_segment
 from ackctl.config.spec import BackupSpec
@@ -215,3 +216,14 @@ async def test_an_agent_with_another_key_does_not_begin_a_run(cluster, monkeypat
     cluster.connect_bucket()
     await cluster.wait_until_archived()
     assert len(await cluster.read_runs()) == 1
+
+
+async def test_retention_continues_while_the_storage_is_full(cluster, monkeypatch):
+    error = StorageError("No space left on device")
+    monkeypatch.setattr(archiver.SegmentUpload, "commit_segment", mock.AsyncMock(side_effect=error))
+    assert await cluster.write_key() == "OK"
+    await cluster.wait_for_archive(PRIMARY, lambda status: status.error)
+    monkeypatch.setattr(maintenance, "MAX_CATALOG_AGE", 0.0)
+    monkeypatch.setattr(maintenance, "apply_retention", apply_retention := mock.AsyncMock(return_value=False))
+    # The first call can belong to a pass that began before the error.
+    await cluster.wait_for_archive(PRIMARY, lambda _: apply_retention.call_count >= 2)

@@ -88,14 +88,18 @@ class Archiver:
             except ObjectExistsError:
                 self._is_last_current = False
             except Exception as error:  # Nothing restarts this task, and the status shows the error.
+                self._start_maintenance()  # Retention can free space in a full storage.
                 self._is_last_current, self._opened_at = False, -math.inf
                 self._backoff.schedule_retry(time.monotonic())
                 if self._error is None:
                     self._instance.log.warning("log_archiving_failed", error=describe_error(error))
                 self._error = describe_error(error)
+        self._start_maintenance()
+        self._publish_status()
+
+    def _start_maintenance(self) -> None:
         if self._is_primary and self._repository and self._last and self._is_last_current:
             self._maintenance.start_pass_if_due(self._repository, self._last)
-        self._publish_status()
 
     def _publish_status(self) -> None:
         status, last = ArchiveStatus(), self._last
