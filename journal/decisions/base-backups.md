@@ -49,6 +49,17 @@ A backup spans one term: the GTIDs that a clone omits can be inferred only from 
 
 A scheduled backup waits for the archive's first segment. Otherwise a new cluster's first backup could precede the archive, and need a second one at once.
 
+## Seeding
+
+The backup is one more basis of a member's relay, behind the local ones. The offers' digests have a key of their own, so the index only locates a page, which is then decoded and verified like any other.
+A stale, damaged or foreign backup can therefore cost time, but no data. Digests under the backup's key would have spared the download of changed pages, but a donor's relay would have needed that key, and trust in the index.
+
+A seed earns the link time of each offered block, found or not, and spends the time during which any lookup runs. Crediting only the found pages would have abandoned it in every hot file.
+Waiting until the indexes cover each offered region would have stalled on a file that has grown since the backup, so lookups wait only for the first 256.
+
+In the scenario test a seeded clone sent 2.2 and 2.3 MB against 7.7 and 7.6 MB on a small encrypted MySQL (8.4 and 9.6), and 1.7 and 1.1 MB against 22.7 MB on the simulator.
+The time of a large growth and the download's effect on commits were not measured.
+
 ## Measurement
 
 One run of `benchmarks.backup` on 12 cores at a load average of about 60 stored 790 MB as 134 MB. The backups took 10.5 and 27 s at 10 to 13 CPU s/GB, and the restores' copies 10.5 and 5.1 s at 9 to 10 CPU s/GB.

@@ -7,8 +7,10 @@ from ackctl.config.spec import BackupSpec
 from ackctl.controller.preview import preview_changes
 from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.backup import BackupManifest, BackupReport, find_unrecorded_set
+from ackctl.protocol.defects import DefectKind
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.record import Switchover
+from ackctl.protocol.steps import RecordDefect
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 INTERVAL = 1000
@@ -17,6 +19,7 @@ ARCHIVE = ArchiveStatus(archived_set=GtidSet.parse("a:1"))
 
 class BackedUpCluster(PlannedCluster):
     archive = None
+    data_size = 1000
     result = None
     """The fields with which an agent answers each order."""
 
@@ -29,7 +32,9 @@ class BackedUpCluster(PlannedCluster):
             order, report = self.record.instances[name].configuration.backup_order, None
             if order and self.result:
                 report = BackupReport(backup_id=order.backup_id, attempt=order.attempt, **self.result)
-            observations[name] = replace(observation, archive=self.archive, backup=report)
+            observations[name] = replace(
+                observation, archive=self.archive, backup=report, data_size=self.data_size
+            )
         return observations
 
     def start_backup(self):
@@ -103,6 +108,34 @@ def test_switchover_does_not_wait_and_a_backup_spans_no_term(is_target):
     assert cluster.record.primary.instance == target
     assert cluster.get_order().term == cluster.record.term
     assert not cluster.record.instances[target].configuration.backup_order
+
+
+def complete_backup(cluster, data_size):
+    name, cluster.result = cluster.start_backup(), {"is_complete": True}
+    cluster.run_for(1)
+    cluster.data_size = data_size
+    return name
+
+
+@pytest.mark.parametrize(("data_size", "is_seeded"), [(10_000, False), (10**6, True)])
+def test_growth_is_seeded_from_the_backups_replica_if_that_saves_time(data_size, is_seeded):
+    cluster = BackedUpCluster(replicas=3)
+    complete_backup(cluster, data_size)
+    last = replace(cluster.record.backups.last, instance="db-4")
+    cluster.record = replace(cluster.record, backups=replace(cluster.record.backups, last=last))
+    cluster.declare(replicas=5)
+    clones = [step for step in cluster.run_for(0.1) if step.kind == "start_clone"]
+    assert [last.backup_id in step.describe() for step in clones] == [is_seeded] * 2
+    if is_seeded:
+        orders = [cluster.record.instances[step.instance].clone_order for step in clones]
+        assert [(order.donor.instance, order.seed.max_delay) for order in orders] == [("db-4", 20)] * 2
+
+
+def test_clone_that_writes_wait_for_is_not_seeded():
+    cluster = BackedUpCluster(replicas=2, ack_count=2, ack_floor=2)
+    (lost_name,) = {"db-2", "db-3"} - {complete_backup(cluster, 10**6)}
+    cluster.record = RecordDefect(lost_name, DefectKind.WIPED).apply(cluster.record, cluster.now)
+    assert [bool(step.order.seed) for step in cluster.run_for(0.5) if step.kind == "start_clone"] == [False]
 
 
 def test_due_backup_is_no_step_of_a_plan():

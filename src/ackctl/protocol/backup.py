@@ -69,6 +69,18 @@ class CompletedBackup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     url: str
     started_at: float
     finished_at: float
+    instance: str = ""
+
+
+class CloneSeed(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A backup that a clone's recipient uses as a basis."""
+
+    url: str
+    backup_id: str
+    link_share: float
+    """The bytes on the link for each byte of a page that the donor sends."""
+    max_delay: float
+    """The recipient stops using it when it has fallen this many seconds behind a plain clone."""
 
 
 class UnfinishedBackup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -39,12 +39,12 @@ def get_lineage(record: ClusterRecord, recipient: InstanceRecord, donor: Instanc
     if name := get_partial_copy_donor(recipient):
         if name == donor.name:
             return Lineage.DIRECT
-        return min(Lineage.COMMON_DONOR, _compare_origins(name, record.instances.get(name), donor))
+        return min(Lineage.COMMON_DONOR, compare_origins(name, record.instances.get(name), donor))
     basis = find_basis(record, recipient.placement.host)
-    return _compare_origins(basis.name, basis, donor) if basis else Lineage.UNRELATED
+    return compare_origins(basis.name, basis, donor) if basis else Lineage.UNRELATED
 
 
-def _compare_origins(name: str, copy: InstanceRecord | None, donor: InstanceRecord) -> Lineage:
+def compare_origins(name: str, copy: InstanceRecord | None, donor: InstanceRecord) -> Lineage:
     origin, donor_origin = _get_origin(copy) if copy else None, _get_origin(donor)
     if origin == donor.name or donor_origin == name:
         return Lineage.DIRECT

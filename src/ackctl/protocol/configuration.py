@@ -8,7 +8,7 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from ackctl.config.spec import BackupSpec, EngineSettings
 from ackctl.protocol.account_secrets import AccountSecrets
-from ackctl.protocol.backup import BackupOrder, RestoreOrder
+from ackctl.protocol.backup import BackupOrder, CloneSeed, RestoreOrder
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.log.tail import KeepTail, TailOrder
 from ackctl.protocol.pacing import PacingOverride
@@ -81,6 +81,7 @@ class CloneOrder(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     stall_timeout: float
     chain: CloneChain | None = None
     """None, as in format version 1, stands for a chain of one."""
+    seed: CloneSeed | UnsetType = UNSET
 
 
 class VerificationOrder(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -22,8 +22,14 @@ class ExtentLookup(NamedTuple):
 
 class BasisReader:
     def __init__(
-        self, directories: Sequence[str], list_basis_paths: Callable[[str], list[str]], workers: WorkerPool
+        self,
+        directories: Sequence[str],
+        list_basis_paths: Callable[[str], list[str]],
+        workers: WorkerPool,
+        fill_block: Callable[[Offer, BasisBlock], Awaitable[None]] | None = None,
     ) -> None:
+        """`fill_block` adds pages that none of `directories` has."""
+        self._fill_block = fill_block
         self._workers = workers
         self._directories = directories
         self._list_basis_paths = list_basis_paths
@@ -40,10 +46,12 @@ class BasisReader:
         while lookups := [lookup for lookup in lookups if lookup.missing_pages]:
             lookups = await loop.run_in_executor(self._executor, _read_next_bases, lookups, content)
             spans = {index: span for lookup in lookups for index, span in lookup.missing_pages.items()}
-            indexes = await self._workers.run_job(_verify_pages, offer, content, spans) if spans else set()
+            indexes = await self._workers.run_job(verify_pages, offer, content, spans) if spans else set()
             for lookup in lookups:
                 for index in indexes.intersection(lookup.missing_pages):
                     block.verified_pages[index] = lookup.missing_pages.pop(index)
+        if self._fill_block and len(block.verified_pages) < page_count:
+            await self._fill_block(offer, block)
         return block
 
     def _list_paths(self, donor_path: str) -> list[str]:
@@ -54,7 +62,7 @@ class BasisReader:
         return [os.path.join(directory, path) for directory in self._directories for path in paths]
 
 
-def _verify_pages(offer: Offer, content: memoryview, spans: dict[int, Span]) -> set[int]:
+def verify_pages(offer: Offer, content: memoryview, spans: dict[int, Span]) -> set[int]:
     """Return the indexes of the `spans` of `content` that match the digests of `offer`."""
     return {
         index

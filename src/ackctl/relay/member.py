@@ -36,6 +36,7 @@ from ackctl.relay.network_path import NetworkPath
 from ackctl.relay.pacing import MAX_CHUNK_SIZE, TIMER_RESOLUTION, Stopwatch
 from ackctl.relay.recipient_writer import RecipientWriter
 from ackctl.relay.sender import PacedSender
+from ackctl.relay.storage.seed import SeedReader
 from ackctl.relay.stream_buffer import StreamBuffer
 from ackctl.relay.tasks import run_until_first_exit
 from ackctl.relay.tls_offload import TlsOffloader
@@ -79,7 +80,11 @@ class MemberRelay:
         self._disk = DiskClient(Direction.WRITE)
         self._workers = WorkerPool(lambda: self.get_grant().core_count)
         self._tls_offloader = TlsOffloader(ThreadedSocket.offload_writes, lambda: self.get_grant().core_count)
-        basis = BasisReader(settings.basis_directories, settings.endpoint.list_basis_paths, self._workers)
+        self._seed = settings.seed and SeedReader(settings.seed, self._workers, lambda: self._max_rate)
+        fill_block = self._seed.fill_block if self._seed else None
+        basis = BasisReader(
+            settings.basis_directories, settings.endpoint.list_basis_paths, self._workers, fill_block
+        )
         self._decoder = FrameDecoder(
             basis, self._workers, self._queue_answer, settings.endpoint.check_result_path
         )
@@ -120,6 +125,7 @@ class MemberRelay:
             is_source_silent=not self._is_leaving and monotonic() - self._routed_at > CONNECTION_TIMEOUT,
             usage=self._measure_usage(),
             limit=self._route.limit,
+            seed_error=self._seed.error if self._seed else None,
         )
 
     async def run(self) -> None:
@@ -215,7 +221,7 @@ class MemberRelay:
             requests=self._requests,
             is_leaving=self._is_leaving,
             max_stream_format=max(StreamFormat),
-            has_basis=bool(self._settings.basis_directories),
+            has_basis=bool(self._settings.basis_directories or (self._seed and not self._seed.error)),
             answers=dict(self._answers),
         )
 

@@ -13,6 +13,7 @@ from ackctl.backup.repository import Repository
 from ackctl.engines.clone_stream import write_bytes
 from ackctl.engines.mysql.cloning.clone_stream import MysqlCloneEndpoint
 from ackctl.engines.sim.clone_stream import SimCloneEndpoint
+from ackctl.protocol.backup import CloneSeed
 from ackctl.protocol.grant import Grant, Usage
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.pacing import Limit
@@ -67,6 +68,16 @@ class StorageTask(Struct, frozen=True, kw_only=True):
         return self.access.open_repository(self.url, self.cluster, self.cluster_id)
 
 
+class SeedTask(Struct, frozen=True, kw_only=True):
+    access: BackupAccess
+    cluster: str
+    cluster_id: str
+    seed: CloneSeed
+
+    def open_repository(self) -> Repository:
+        return self.access.open_repository(self.seed.url, self.cluster, self.cluster_id)
+
+
 class StorageStatus(Struct, kw_only=True):
     run_id: str = ""
     chunk_count: int = 0
@@ -99,6 +110,7 @@ class RelaySettings(Struct, frozen=True, kw_only=True):
     answer_timeout: float = ANSWER_TIMEOUT
     """Seconds that an offer waits for the other members after its first answer."""
     storage: StorageTask | None = None
+    seed: SeedTask | None = None
 
 
 class RelayUpdate(Struct, frozen=True):
@@ -128,6 +140,8 @@ class RelayStatus(Struct, frozen=True, kw_only=True):
     limit: Limit | None = None
     """What holds the chain back, on any of its hosts."""
     storage: StorageStatus | None = None
+    seed_error: str | None = None
+    """Why this member has stopped using its seed."""
 
 
 class Subscription(Struct, frozen=True, tag=True):

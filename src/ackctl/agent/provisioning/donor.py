@@ -21,7 +21,7 @@ from ackctl.agent.resources.relay_process import (
 )
 from ackctl.agent.timing import align_poll_interval
 from ackctl.engines.interface import EngineError
-from ackctl.relay.messages import RelayLimits, RelaySettings, RelayUpdate
+from ackctl.relay.messages import RelayLimits, RelaySettings, RelayUpdate, SeedTask
 from ackctl.transport.addresses import format_address, get_local_host
 
 SOURCE_PATH = "/v1/instances/{instance}/clone-source"
@@ -44,6 +44,7 @@ def start_relay(
     *,
     is_member: bool,
     basis_directories: Iterable[Path] = (),
+    seed: SeedTask | None = None,
 ) -> None:
     endpoint, host = instance.engine.get_clone_endpoint(), instance.host
     assert endpoint is not None
@@ -55,6 +56,7 @@ def start_relay(
         limits=request.limits,
         data_size=instance.observation.data_size if instance.observation else 0,
         basis_directories=tuple(str(directory.absolute()) for directory in basis_directories),
+        seed=seed,
     )
     configuration = instance.configuration
     credentials = derive_credentials(configuration.list_accepted_secrets(), configuration.cluster_secret)

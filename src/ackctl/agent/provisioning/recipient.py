@@ -14,10 +14,17 @@ from ackctl.agent.provisioning.donor import SOURCE_PATH, SourceRequest, start_re
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
 from ackctl.protocol.configuration import ChainMember, CloneChain, CloneOrder
-from ackctl.relay.messages import RelayLimits, RelayStatus
+from ackctl.relay.messages import RelayLimits, RelayStatus, SeedTask
 
 REQUEST_TIMEOUT = 5.0
 REQUEST_INTERVAL = 1.0
+
+
+def _create_seed_task(instance: Instance, order: CloneOrder) -> SeedTask | None:
+    if not order.seed:
+        return None
+    access, cluster_id = instance.host.settings.backup.resolve_paths(), instance.configuration.cluster_id
+    return SeedTask(access=access, cluster=instance.cluster, cluster_id=cluster_id or "", seed=order.seed)
 
 
 class ChainMembership:
@@ -33,7 +40,8 @@ class ChainMembership:
         self._has_new_request = asyncio.Event()
         self._needs_source = asyncio.Event()
         self._source_address: str | None = None
-        self.has_basis = bool(instance.bases.list_directories(order.attempt))
+        self._seed = _create_seed_task(instance, order)
+        self.has_basis = bool(self._seed or instance.bases.list_directories(order.attempt))
         self._attempt = order.attempt
         self._unanswered_since: float | None = None
 
@@ -60,7 +68,7 @@ class ChainMembership:
                 if other.state_file.current.provisioning.has_had_data:
                     instance.bases.refer_to_directory(other.name, other.engine.context.data_directory)
             directories = instance.bases.list_directories(self._attempt)
-            self.has_basis = bool(directories)
+            self.has_basis = bool(self._seed or directories)
             start_relay(
                 instance,
                 self._relay,
@@ -68,6 +76,7 @@ class ChainMembership:
                 self._source_address,
                 is_member=True,
                 basis_directories=directories,
+                seed=self._seed,
             )
         return self._relay.read_settings().engine_address
 
@@ -77,6 +86,10 @@ class ChainMembership:
             cpu_seconds = read_cpu_seconds(self._instance.engine.find_process())
             disk_socket = ensure_disk_limiter(self._instance)
             status = await self._relay_job.exchange_update(disk_socket, self._request.limits, cpu_seconds)
+            if status and status.seed_error and not self.status.seed_error:
+                self._instance.add_notice(
+                    "seed_abandoned", f"the clone continues without the backup: {status.seed_error}"
+                )
             self.status = status or self.status
             if status and not status.is_source_silent:
                 self._unanswered_since = None

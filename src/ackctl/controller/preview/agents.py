@@ -233,7 +233,7 @@ class ModeledAgents:
         chain = order.chain or CloneChain.from_members((ChainMember(name, order.attempt),))
         # A chain omits only the pages that all its members have.
         members = filter(None, (record.instances.get(member.instance) for member in chain.members))
-        is_delta = all(has_basis(self._initial_record, member) for member in members)
+        is_delta = bool(order.seed) or all(has_basis(self._initial_record, member) for member in members)
         limits = self._resources.get_copy_limits(record, record.instances[name])
         self._durations = durations = self._create_durations(has_basis=is_delta, limits=limits)
         if chain.chain_id not in self._chain_ids:

@@ -11,6 +11,7 @@ from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import CloneProgress, InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.planner.donors import find_distrusted_names, get_requested_donor, list_donors
+from ackctl.protocol.planner.seeding import choose_seed, get_backup_lineage
 from ackctl.protocol.planner.throttle import get_clone_cap
 from ackctl.protocol.reasons import (
     AwaitingConfirmation,
@@ -125,7 +126,8 @@ def _supervise_clone(
         return _fail_clone(recipient, order, progress, progress.error)
     if (donor := view.get_valid_copy(order.donor.instance)) is None:
         return _fail_clone(recipient, order, progress, "the donor is no longer a valid copy")
-    if (desired_order := _build_order(view, primary, recipient, donor, order.chain)) != order:
+    desired_order = replace(_build_order(view, primary, recipient, donor, order.chain), seed=order.seed)
+    if desired_order != order:
         return UpdateClone(recipient.name, desired_order)
     activity = view.get_activity(recipient, ActivityKind.CLONE)
     # At the minimal rate of a suspension, an idle stream shows no fault.
@@ -305,6 +307,7 @@ def _plan_chain(
     """Return the first member's order. The stream enters each zone once, and each hop needs a budget."""
     members: tuple[ChainMember, ...] = ()
     sender, zone = donor, donor.placement.zone
+    is_any_urgent = any(_is_needed_for_writes(view, candidate) for candidate in candidates)
     for candidate in sorted(candidates, key=lambda item: (item.placement.zone != zone, item.placement.zone)):
         is_urgent = _is_needed_for_writes(view, candidate)
         if resources.get_clone_queue_position(view.record, candidate, sender, is_urgent) == 0:
@@ -313,7 +316,12 @@ def _plan_chain(
             record = StartClone(candidate.name, order).apply(view.record, view.now)
             view = ClusterView(record, view.observations, view.now)
     first = view.record.instances[members[0].instance]
-    return StartClone(first.name, _build_order(view, primary, first, donor, CloneChain.from_members(members)))
+    order = _build_order(view, primary, first, donor, CloneChain.from_members(members))
+    # Writes never wait for the storage, and a retry has its own pages.
+    needs_donor_only = is_any_urgent or any(attempt > 1 for _, attempt in members)
+    return StartClone(
+        first.name, order if needs_donor_only else replace(order, seed=choose_seed(view, donor))
+    )
 
 
 def _plan_chain_entry(view: ClusterView) -> StartClone | None:
@@ -371,6 +379,7 @@ def _rank_donors(
             -sum(get_lineage(view.record, item, donor) for item in idle_recipients),
             bool(donor.configuration.backup_order),
             resources.count_commit_neighbors(view.record, donor.placement.host),
+            -get_backup_lineage(view, donor) if choose_seed(view, donor) else 0,
             donor.placement.zone not in recipient_zones,
         ),
     )

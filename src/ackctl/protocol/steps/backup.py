@@ -99,7 +99,11 @@ class CompleteBackup(Step, frozen=True):
         backup = schedule.unfinished
         assert backup is not None
         last = CompletedBackup(
-            backup_id=backup.backup_id, url=backup.url, started_at=backup.started_at, finished_at=now
+            backup_id=backup.backup_id,
+            url=backup.url,
+            started_at=backup.started_at,
+            instance=self.instance,
+            finished_at=now,
         )
         schedule = replace(
             schedule,

@@ -87,7 +87,10 @@ class StartClone(Step, frozen=True):
         names = [member.instance for member in self.order.chain.members] if self.order.chain else []
         index = names.index(self.instance) if names else 0
         route = f" through {names[index - 1]}" if index else ""
-        return f"clone {self.instance} from {self.order.donor.instance}{route}"
+        seed = (
+            f", with the unchanged pages from backup {self.order.seed.backup_id}" if self.order.seed else ""
+        )
+        return f"clone {self.instance} from {self.order.donor.instance}{route}{seed}"
 
 
 class UpdateClone(StartClone, frozen=True):

@@ -7,11 +7,15 @@ from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
+from ackctl.backup.chunks import StoredBlock
 from ackctl.backup.errors import BackupError, ObjectNotFoundError, StorageError
 from ackctl.engines.disk.client import DiskClient
 from ackctl.protocol.grant import Grant, GrantHolder, Usage
+from ackctl.relay import codec
+from ackctl.relay.codec import Delta
 from ackctl.relay.messages import RelaySettings, RelayStatus, RelayUpdate, StorageStatus
 from ackctl.relay.pacing import TokenBucket
+from ackctl.relay.page_codec import decode_block
 from ackctl.relay.tls_offload import Offload, TlsOffloader
 from ackctl.relay.worker_pool import WorkerPool
 
@@ -21,6 +25,19 @@ MAX_SLEEP_DURATION = 0.1
 """A higher rate takes effect within this time."""
 
 ValueT = TypeVar("ValueT")
+
+
+def decode_delta(block: StoredBlock) -> Delta:
+    delta = codec.decode_frame(block.frame)
+    assert isinstance(delta, Delta)
+    return delta
+
+
+async def decode_stored_block(block: StoredBlock, workers: WorkerPool) -> memoryview:
+    """`block` must have no spans."""
+    content = workers.memory.allocate_buffer((delta := decode_delta(block)).block_size)
+    await workers.run_job(decode_block, delta, content, [])
+    return content
 
 
 class RateLimiter:

@@ -11,24 +11,16 @@ from ackctl.engines.clone_stream import CloneStreamError
 from ackctl.engines.disk.client import DiskClient
 from ackctl.engines.disk.messages import Direction
 from ackctl.engines.threaded_socket import Buffer, ThreadedSocket
-from ackctl.relay import codec
 from ackctl.relay.codec import BasisBlock, Delta
 from ackctl.relay.decoder import BlockRestorer
-from ackctl.relay.member import MAX_QUEUED_BLOCK_COUNT
 from ackctl.relay.messages import RelaySettings
-from ackctl.relay.page_codec import decode_block
 from ackctl.relay.recipient_writer import RecipientWriter
-from ackctl.relay.storage.base import ObjectCache, StorageRelay
+from ackctl.relay.storage.base import ObjectCache, StorageRelay, decode_delta, decode_stored_block
 from ackctl.relay.tasks import run_until_first_exit
 
+MAX_QUEUED_BLOCK_COUNT = 16
 DOWNLOAD_COUNT = 8
 """One request to S3 carries about 90 MB/s."""
-
-
-def _decode_delta(block: StoredBlock) -> Delta:
-    delta = codec.decode_frame(block.frame)
-    assert isinstance(delta, Delta)
-    return delta
 
 
 class RestoreRelay(StorageRelay):
@@ -83,7 +75,7 @@ class RestoreRelay(StorageRelay):
                 while request_count < block.request_count:
                     await self._requests.acquire()
                     request_count += 1
-                delta = _decode_delta(block)
+                delta = decode_delta(block)
                 basis = asyncio.create_task(self._read_spans(delta, block.spans)) if block.spans else None
                 await self._blocks.put(self._restorer.submit_delta(delta, basis))
 
@@ -92,9 +84,8 @@ class RestoreRelay(StorageRelay):
         sources: dict[tuple[str, int], memoryview] = {}
         for span in spans:
             if (key := (span.chunk_name, span.block_index)) not in sources:
-                source = _decode_delta((await self._earlier_chunks.get_value(key[0]))[key[1]])
-                sources[key] = self._workers.memory.allocate_buffer(source.block_size)
-                await self._workers.run_job(decode_block, source, sources[key], [])
+                chunk = await self._earlier_chunks.get_value(span.chunk_name)
+                sources[key] = await decode_stored_block(chunk[span.block_index], self._workers)
             content[span.start : span.start + span.size] = sources[key][span.source_start :][: span.size]
         return BasisBlock(content, dict(enumerate((span.start, span.start + span.size) for span in spans)))
 

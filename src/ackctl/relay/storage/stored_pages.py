@@ -1,4 +1,4 @@
-"""Finds the pages that the interrupted runs of a backup have stored, by file, offset and digest."""
+"""Finds the pages that the runs of a backup have stored, by file, offset and digest."""
 
 import asyncio
 import os
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from ackctl.backup.chunks import INDEX_SUFFIX, StoredSpan
 from ackctl.backup.errors import InvalidObjectError
-from ackctl.relay.codec import KEY_SIZE, Extent, Offer, Span
+from ackctl.relay.codec import KEY_SIZE, Extent, Offer, Span, list_pages
 from ackctl.relay.storage.base import ObjectCache
 
 ChunkIndex = dict[int, Offer]
@@ -66,19 +66,31 @@ class StoredPages:
 
         await asyncio.gather(*(add_remaining_chunks() for _ in range(MAX_READ_COUNT)))
 
-    async def find_spans(self, offer: Offer) -> list[StoredSpan]:
-        """Return the parts of the block of `offer` that are stored."""
+    async def locate_pages(self, offer: Offer) -> dict[str, dict[int, tuple[StoredPage, int]]]:
+        """Return by chunk, and by index in `offer`, the page at the same offset and the offered size."""
         regions = _iterate_regions(offer.extents)
         names = sorted({name for region in regions for name in self._chunks_by_region.get(region, ())})
-        chunks = list(
-            zip(names, await asyncio.gather(*map(self._pages_by_chunk.get_value, names)), strict=True)
-        )
+        chunks = await asyncio.gather(*map(self._pages_by_chunk.get_value, names))
+        offered = list(enumerate(_iterate_pages(offer))) if names else []
+        return {
+            name: {
+                index: (pages[location], end - start)
+                for index, (location, (start, end), _) in offered
+                if location in pages
+            }
+            for name, pages in zip(names, chunks, strict=True)
+        }
+
+    async def find_spans(self, offer: Offer) -> list[StoredSpan]:
+        """Return the parts of the block of `offer` that are stored. Its key must be `digest_key`."""
+        page_spans, found = list_pages(offer.extents), {}
+        for name, locations in (await self.locate_pages(offer)).items():
+            for index, (page, size) in locations.items():
+                if page.digest == offer.digests[index]:
+                    found[index] = StoredSpan(page_spans[index][0], size, name, page.block_index, page.start)
         spans: list[StoredSpan] = []
-        for location, (start, end), digest in _iterate_pages(offer) if chunks else ():
-            for name, pages in chunks:
-                if (page := pages.get(location)) and page.digest == digest:
-                    _append_span(spans, StoredSpan(start, end - start, name, page.block_index, page.start))
-                    break
+        for index in sorted(found):
+            _append_span(spans, found[index])
         return spans
 
     async def _read_pages(self, chunk_name: str) -> dict[tuple[str, int], StoredPage]:
