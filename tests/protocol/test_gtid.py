@@ -91,6 +91,21 @@ def test_exclude_uuid_removes_its_tags_but_no_longer_uuid(triples):
     assert_represents(gtid_set.select_uuid("a"), expand_intervals(triples) - expected)
 
 
+@seeded
+@given(interval_lists, st.sampled_from(["", "a", "a:", "a-1", "b", "b2", "c"]))
+def test_select_prefix_matches_plain_sets(triples, prefix):
+    expected = {item for item in expand_intervals(triples) if item[0].startswith(prefix)}
+    assert_represents(GtidSet.from_intervals(triples).select_prefix(prefix), expected)
+
+
+def test_counting_a_set_changes_neither_its_equality_nor_its_encoding():
+    counted, other = GtidSet.parse("a:1-5"), GtidSet.parse("a:1-5")
+    assert len(counted) == 5
+    assert (counted, hash(counted)) == (other, hash(other))
+    assert msgspec.msgpack.encode(counted) == msgspec.msgpack.encode(other)
+    assert len(msgspec.structs.replace(counted, entries=())) == 0
+
+
 def test_tag_applies_to_the_intervals_after_it():
     parsed = GtidSet.parse(f"{UUID}:1-2:5:one:3:two:1-2")
     assert str(parsed) == f"{UUID}:1-2:5,{UUID}:one:3,{UUID}:two:1-2"

@@ -20,7 +20,7 @@ def add_failover_mark(marks: GtidSet, cluster_id: str, epoch: int) -> GtidSet:
 
 
 def select_failover_marks(gtid_set: GtidSet) -> GtidSet:
-    return GtidSet(tuple(entry for entry in gtid_set.entries if entry[0].startswith(UUID_PREFIX)))
+    return gtid_set.select_prefix(UUID_PREFIX)
 
 
 def exclude_failover_marks(gtid_set: GtidSet) -> GtidSet:

@@ -111,7 +111,7 @@ def intern_entries(entries: tuple[Entry, ...]) -> tuple[Entry, ...]:
     return tuple(map(_intern_entry, entries))
 
 
-class GtidSet(Struct, frozen=True, array_like=True):
+class GtidSet(Struct, frozen=True, array_like=True, dict=True):
     """Maps each origin (`uuid` or `uuid:tag`) to sorted, disjoint, non-adjacent intervals."""
 
     entries: tuple[Entry, ...] = ()
@@ -152,6 +152,11 @@ class GtidSet(Struct, frozen=True, array_like=True):
     def select_uuid(self, uuid: str) -> "GtidSet":
         """Return the transactions that the server originated, with any tag."""
         return GtidSet(tuple(self.entries[index] for index in self._list_indexes(uuid)))
+
+    def select_prefix(self, prefix: str) -> "GtidSet":
+        """Return the transactions whose origin starts with `prefix`."""
+        start, end = (bisect.bisect_left(self.entries, (origin,)) for origin in (prefix, f"{prefix}~"))
+        return GtidSet(self.entries[start:end])
 
     def _list_indexes(self, uuid: str) -> list[int]:
         """Return the indexes of the entries of `uuid`. A longer UUID can lie between it and its tags."""
@@ -207,6 +212,11 @@ class GtidSet(Struct, frozen=True, array_like=True):
         return bool(self.entries)
 
     def __len__(self) -> int:
+        return self._transaction_count
+
+    @functools.cached_property
+    def _transaction_count(self) -> int:
+        """Cached, because each of an agent's meters counts the sets of every poll."""
         count = 0
         for _, intervals in self.entries:
             for first, last in intervals:

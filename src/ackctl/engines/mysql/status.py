@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import time
@@ -43,6 +44,8 @@ from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 
 DATA_SIZE_INTERVAL = 5.0
+PARSED_SET_CACHE_SIZE = 64
+"""gtid_purged rarely changes between two polls, and a set of 2,000 UUIDs takes 1 ms to parse."""
 MIN_FREE_BYTES = 1024**2
 """On a full disk mysqld blocks in the log write and reports nothing through SQL."""
 
@@ -94,6 +97,7 @@ _STATUS_QUERIES = f"""
 """
 _CONNECTION_ERROR_PREFIXES = ("Error connecting to", "Error reconnecting to")
 _BOOLEAN_VALUES = {"ON": "1", "OFF": "0"}
+_parse_polled_set = functools.lru_cache(PARSED_SET_CACHE_SIZE)(GtidSet.parse)
 
 
 def _measure_tablespaces(data_directory: Path) -> int:
@@ -200,8 +204,8 @@ class StatusReader:
         if may_commit_read_only:
             has_waiting_commits |= bool(await xa.list_running_statements(session))
             variables["gtid_executed"] = await session.read_value("SELECT @@global.gtid_executed")
-        applied_set = exclude_failover_marks(GtidSet.parse(variables["gtid_executed"]))
-        purged_set = GtidSet.parse(variables["gtid_purged"])
+        applied_set = exclude_failover_marks(_parse_polled_set(variables["gtid_executed"]))
+        purged_set = _parse_polled_set(variables["gtid_purged"])
         failover_marks = select_failover_marks(purged_set)
         purged_set -= failover_marks
         received_set = GtidSet.parse(channel.get("Retrieved_Gtid_Set", ""))
