@@ -12,6 +12,6 @@ the primary has confirmed. The wait therefore kept the ackers away until it expi
 
 **Fix.** A controller looks at the primary's report before it sends anything. If the primary has not accepted the raise and counts too few ackers, the planner withdraws the raise
 with an ordinary rule 7, and the reconciler holds back its orders until that is stored. The agent is unchanged, so no wait can keep the ackers away.
-A scenario that keeps the controller down for 6 s fails every time without it.
+A scenario that keeps the controller down for 6 s fails on both engines without it.
 
 **Rejected.** The primary could confirm the rest of the configuration and report the lower K. A controller of 0.5.0 does not read that field, and would pass the barrier at a K that is not in effect.
