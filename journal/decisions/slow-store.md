@@ -40,6 +40,30 @@ They fit a conflict and a read of the conflicting value. That read is now skippe
 
 Attaching the replicas in the promotion's own commit would save 3 s more. It changes the order of rule 8, and was not built.
 
+## Timeouts that a commit outlasts
+
+In mid-resize, some failovers took 35 s or lasted as long as the fault, and no new replica caught up. A run of 18 clusters showed only the second fault.
+The real planner with modeled agents, 3 s for each commit and a lost instance at a random moment showed both, from five causes:
+
+| Cause | Fix |
+|---|---|
+| The pass just after a commit stored minor steps before any agent had confirmed, and so occupied the store for 3 s. | While writes are stopped, it waits up to 1 s for those confirmations, unless it promotes. |
+| Admitting another replica voided the primary's confirmation, which an admitted acker needed to attach. | Admitted ackers attach first. |
+| A replica without a source counted as cut off, which started a second failover. | It needs a source to count. |
+| The grace period of 3 s ended before the order to connect was sent. Two ackers then displaced each other for ever. | The period of a first connection excludes the last four slow commits. |
+| Every barrier was older than `max_replica_lag` when the controller could first check it. | Its age excludes them too, if the replicas themselves report a lag within the limit. |
+
+| 90 modeled runs | Stall of at most 11 s | 14 or 17 s | 32 or 35 s, with two promotions | Never ended |
+|---|---|---|---|---|
+| Before | 65 | 6 | 8 | 11 |
+| After | 90 | 0 | 0 | 0 |
+
+`zone_faults` with 18 clusters, once each on saturated cores: the longest stall went from 14.0 to 14.2 s in `slow-store`, and from 18.0 to 7.3 s in `link-slow-store`.
+The latter also depends on which controller owned the clusters. A growth now finished during the fault, in 34 s.
+
+Storing later start times in the record would cost another commit, so the controller keeps the slow commits in memory. A new owner starts without them.
+A switchover keeps the strict age of its barrier: it would stop writes for several commits, and can wait.
+
 ## A hung disk
 
 With the fsyncs of etcd's leader suspended by `strace` and a host lost at the same time, the first design stopped writes for 5.9 and 18.7 s on

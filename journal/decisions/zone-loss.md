@@ -59,4 +59,7 @@ The other reached its timeout of 300 s before the check, for a cause that I did 
 
 With a slow store, four of the five longest stalls lasted 25 s or more, and three ended only with the fault. In the only cluster that I traced, a clone finished during the failover.
 Its admission probably delayed the attachment of the other replica by a commit, and 12 s after the promotion a second failover started because neither replicated.
-The grace periods do not allow for the store's latency, and no replica met `max_replica_lag` meanwhile. This is open.
+The grace periods do not allow for the store's latency, and no replica met `max_replica_lag` meanwhile. [The slow store's entry](slow-store.md#timeouts-that-a-commit-outlasts) has the causes and the fix.
+
+One run listed a deleted instance as an orphan. The scan read a returned host's inventory, waited for the store, and compared it with a record that
+could have dropped a deleted member in between. It now starts again in that case. A test forces this order; the original run was not reproduced.

@@ -1,7 +1,9 @@
 """The evidence of a cluster together with the time."""
 
 import functools
-from collections.abc import Mapping
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from ackctl.protocol import eligibility
 from ackctl.protocol.configuration import Peer, ReplicaRole
@@ -10,7 +12,6 @@ from ackctl.protocol.instance.health import (
     HealthState,
     assess_health,
     is_configuration_failing,
-    is_past_grace_period,
 )
 from ackctl.protocol.observation import InstanceState, Observation
 from ackctl.protocol.record import (
@@ -25,10 +26,24 @@ def get_peer(instance: InstanceRecord) -> Peer:
     return Peer(instance.name, instance.peer_address, instance.placement.agent_address)
 
 
+class SlowCommit(NamedTuple):
+    """While the store commits a pass, the controller sends no order to the cluster and checks no report."""
+
+    planned_at: float
+    duration: float
+
+
 class ClusterView(ClusterEvidence):
-    def __init__(self, record: ClusterRecord, observations: Mapping[str, Observation], now: float) -> None:
+    def __init__(
+        self,
+        record: ClusterRecord,
+        observations: Mapping[str, Observation],
+        now: float,
+        slow_commits: Sequence[SlowCommit] = (),
+    ) -> None:
         super().__init__(record, observations)
         self.now = now
+        self._slow_commits = slow_commits
         self._health_by_name: dict[str, Health] = {}
 
     def is_recovery_deferred(self, instance: InstanceRecord) -> bool:
@@ -56,8 +71,23 @@ class ClusterView(ClusterEvidence):
     def is_lagging(self, replica: InstanceRecord) -> bool:
         return self.get_lag(replica) > self.record.spec.max_replica_lag
 
+    def get_store_delay(self, since: float) -> float:
+        """Return the total duration of the recent slow commits that were planned at `since` or later."""
+        return sum(commit.duration for commit in self._slow_commits if commit.planned_at >= since)
+
+    def get_unhealthy_deadline(self, instance: InstanceRecord, timeout: float) -> float:
+        """Return when `instance` has been unhealthy for `timeout`, or infinity if it is recorded as healthy.
+
+        A first connection needs stored orders, so the timeout then excludes the store's delay.
+        """
+        if (since := instance.unhealthy_since) is None:
+            return math.inf
+        delay = self.get_store_delay(since)
+        is_connecting = delay and self.get_health(instance).state is HealthState.CONNECTING
+        return since + timeout + (delay if is_connecting else 0.0)
+
     def is_past_grace_period(self, instance: InstanceRecord) -> bool:
-        return is_past_grace_period(instance, self.now)
+        return self.now >= self.get_unhealthy_deadline(instance, TIMEOUTS.failure_grace_period)
 
     def has_lost_applier(self, replica: InstanceRecord) -> bool:
         """Return whether its applier has failed for so long that the replica is being replaced."""

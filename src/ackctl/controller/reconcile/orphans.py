@@ -59,16 +59,28 @@ class OrphanScanner:
         cache = self._context.cache
         if (host := cache.hosts.values.get(stream.host)) is None:
             return False
+        member_names = self._list_member_names(stream.host)
         inventory = await self._agents.read_inventory({stream.host: host}, INVENTORY_TIMEOUT)
         if stream.host not in inventory.answering_hosts:
             return False
-        # Records are stored before they are sent, so the cache then lists every member in `inventory`.
+        # Records are stored before they are sent, so the cache then has every member in `inventory`,
+        # except one that was deleted meanwhile.
         await cache.catch_up(INVENTORY_TIMEOUT)
+        if not member_names <= self._list_member_names(stream.host):
+            return False
         results = [
             await self._check_cluster(stream, name, inventory.get_inventory(name).list_instances())
             for name in (inventory.cluster_names | clusters_with_orphans) & cache.clusters.values.keys()
         ]
         return all(results) and await self._store_agent_id(stream.host, inventory.agent_ids[stream.host])
+
+    def _list_member_names(self, host: str) -> set[str]:
+        return {
+            name
+            for cluster in self._context.cache.clusters.values.values()
+            for name, instance in cluster.record.instances.items()
+            if instance.placement.host == host
+        }
 
     async def _store_agent_id(self, name: str, agent_id: str | None) -> bool:
         hosts, key = self._context.cache.hosts, HOST_PREFIX + name

@@ -152,7 +152,9 @@ class Reconciler:
             if record.is_managed and self._find_newer_observation(observations):
                 return assess_unobserved(record, "reading a newer record from the store")
             try:
-                progress = advance_record(record, observations, time.time(), self._context.resources)
+                progress = advance_record(
+                    record, observations, time.time(), self._context.resources, self._deferral.slow_commits
+                )
             except Exception as error:  # The pending pass logs it.
                 return assess_unobserved(record, f"planning failed: {error}")
             self._assessment = assess_progress(record, observations, progress)
@@ -244,7 +246,7 @@ class Reconciler:
         if self.link.send_log_policies(view):
             self.schedule_pass(RESEND_INTERVAL)
         resources = RecordingResources(context.resources, now)
-        progress = advance_record(record, observations, now, resources)
+        progress = advance_record(record, observations, now, resources, self._deferral.slow_commits)
         if withdrawal and withdrawal not in progress.steps:
             self._send_orders(view)
         context.resources.donor_options[self.name] = resources.donor_options
@@ -274,7 +276,7 @@ class Reconciler:
             self._assessment = assess_progress(record, observations, progress)
             self.steady_primary = record.primary if is_steady(view, progress.outcome.reason) else None
             return None
-        if self._is_urgent() and (delay := self._deferral.get_delay(progress.steps, time.monotonic())):
+        if self._is_urgent() and (delay := self._deferral.get_delay(progress.steps, view, time.monotonic())):
             return self.schedule_pass(delay)
         events, started_at = _create_events(cluster, updated_cluster, progress, report), time.monotonic()
         if await commit_cluster(
@@ -286,7 +288,7 @@ class Reconciler:
             events,
         ):
             self._committed_at = time.monotonic()
-            self._deferral.record_commit(progress.steps, started_at, self._committed_at)
+            self._deferral.record_commit(progress.steps, now, started_at, self._committed_at)
             for refusal in progress.refusals:
                 logger.error(refusal.reason.describe(), cluster=self.name, exc_info=refusal.error)
             for event in events:

@@ -33,7 +33,7 @@ from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.resources import Resources
 from ackctl.protocol.safety.guard import StepSequence, UnsafeTransitionError
 from ackctl.protocol.steps import CompleteResize, DeleteInstance, MarkExposed, RecordNotice, Step
-from ackctl.protocol.view import ClusterView
+from ackctl.protocol.view import ClusterView, SlowCommit
 
 __all__ = ["Blocked", "Progress", "Step", "Wait", "advance_record", "plan_next_step"]
 
@@ -63,7 +63,11 @@ class Progress(Struct, frozen=True):
 
 
 def advance_record(
-    record: ClusterRecord, observations: Mapping[str, Observation], now: float, resources: Resources
+    record: ClusterRecord,
+    observations: Mapping[str, Observation],
+    now: float,
+    resources: Resources,
+    slow_commits: Sequence[SlowCommit] = (),
 ) -> Progress:
     """Plan, guard and apply steps until the planner needs new evidence.
 
@@ -72,9 +76,9 @@ def advance_record(
     in a resize.
     """
     try:
-        return _take_steps(record, observations, now, resources, [])
+        return _take_steps(record, observations, now, resources, [], slow_commits)
     except Exception as error:
-        return _take_steps(record, observations, now, resources, [Refusal(None, error)])
+        return _take_steps(record, observations, now, resources, [Refusal(None, error)], slow_commits)
 
 
 def _take_steps(
@@ -83,12 +87,15 @@ def _take_steps(
     now: float,
     resources: Resources,
     refusals: list[Refusal],
+    slow_commits: Sequence[SlowCommit],
 ) -> Progress:
     steps: list[Step] = []
     step_counts = Counter[type[Step]]()
     max_step_count = MAX_REPETITIONS_PER_INSTANCE * (len(record.instances) + MAX_REPLICA_COUNT)
     transition = StepSequence(record, observations)
-    while isinstance(decision := plan_next_step(record, observations, now, resources, refusals), Step):
+    while isinstance(
+        decision := plan_next_step(record, observations, now, resources, refusals, slow_commits), Step
+    ):
         successor = decision.apply(record, now)
         try:
             transition.add_step(successor)
@@ -113,12 +120,13 @@ def plan_next_step(
     now: float,
     resources: Resources,
     refusals: Sequence[Refusal] = (),
+    slow_commits: Sequence[SlowCommit] = (),
 ) -> Step | Wait | Blocked:
     """`observations` maps instance names to their latest reports, and omits unreachable instances."""
     outcome: Wait | Blocked | None = Blocked(refusals[0].reason) if refusals else None
     deadlines = []
     deletion: DeleteInstance | None = None
-    view = ClusterView(record, observations, now)
+    view = ClusterView(record, observations, now, slow_commits)
     is_restricted = any(refusal.step is None for refusal in refusals)
     for decision in iterate_decisions(view, resources, is_restricted=is_restricted):
         if isinstance(decision, Step):

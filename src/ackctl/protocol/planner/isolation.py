@@ -7,6 +7,7 @@ unproved (rule 20), while a replica is not.
 from collections.abc import Mapping, Sequence
 
 from ackctl.protocol import eligibility
+from ackctl.protocol.configuration import FENCED_ROLE
 from ackctl.protocol.instance.health import HealthState
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner.candidates import (
@@ -50,7 +51,7 @@ def plan_isolated_primary(view: ClusterView, primary: InstanceRecord, observatio
     cut_off = []
     for replica in replicas:
         if replica.unhealthy_since is not None and _is_disconnected(view, replica):
-            deadline = replica.unhealthy_since + backoff * TIMEOUTS.primary_isolation
+            deadline = view.get_unhealthy_deadline(replica, backoff * TIMEOUTS.primary_isolation)
             if view.now < deadline:
                 yield Timer(deadline)
             else:
@@ -124,6 +125,7 @@ def _is_disconnected(view: ClusterView, replica: InstanceRecord) -> bool:
         view.get_health(replica).state in (HealthState.CONNECTING, HealthState.DISCONNECTED)
         and role is not None
         and replica.name in role.allowed_replicas
+        and replica.configuration.role != FENCED_ROLE
         and view.get_evidence(view.primary) is not None
         and view.get_evidence(replica) is not None
     )

@@ -158,6 +158,11 @@ PRIORITIES = (
         lambda c: restart.plan_current_instance(c.view),
     ),
     Operation(
+        "a further admission voids the primary's confirmation, which an admitted acker needs to attach",
+        lambda c: replication.plan_acker_attachment(c.view, c.primary, c.role),
+        is_essential=True,
+    ),
+    Operation(
         "ackers restore writes, and one that joins first attaches only once",
         lambda c: switchover.defer_spare_admissions(c.view, acks.plan_ackers(c.view)),
         is_essential=True,

@@ -9,7 +9,7 @@ from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.log.replication import get_applied_position
 from ackctl.protocol.log.retention import get_archive_deadline
 from ackctl.protocol.observation import InstanceState
-from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
+from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag, is_barrier_recent
 from ackctl.protocol.planner.departures import explain_removal_wait, explain_switchover_wait
 from ackctl.protocol.planner.preparation import plan_reader_drain
 from ackctl.protocol.planner.rejoin import plan_lost_commits
@@ -144,7 +144,8 @@ def _plan_with_proof(
     holders = [holder for holder in holders if not holder.rows.difference]
     if len(holders) <= record.ack_count or not is_exempt:
         return Wait(CatchingUp(tuple(member.name for member in pending)))
-    if view.now - record.barrier_requested_at > record.spec.max_replica_lag:
+    replicas = [holder for holder in holders if holder is not primary]
+    if not is_barrier_recent(view, replicas, record.ack_count, record.spec.max_replica_lag):
         return RequestBarrier(instance.name)
     return create_step(instance.name, RemovalProof(barrier, tuple(holder.name for holder in holders)))
 

@@ -67,6 +67,14 @@ def plan_attachment(view: ClusterView, primary: InstanceRecord, primary_role: Pr
             yield AllowReplica(replica.name)
 
 
+def plan_acker_attachment(view: ClusterView, primary: InstanceRecord, primary_role: PrimaryRole) -> Decisions:
+    """Yield only the steps of `plan_attachment` that give a fenced acker its source."""
+    fenced_names = {replica.name for replica in view.replicas if replica.configuration.role == FENCED_ROLE}
+    for step in plan_attachment(view, primary, primary_role):
+        if isinstance(step, ConfigureReplica) and step.role.acking and step.instance in fenced_names:
+            yield step
+
+
 def _get_detached_role(replica: InstanceRecord) -> ReplicaRole:
     """Only after a switchover is a replica caught up although the primary does not admit it."""
     role = replica.configuration.role

@@ -118,9 +118,10 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
     if _has_slow_primary(view) and not any(map(view.is_lagging, targets)):
         # A barrier cannot bound the lag, because its own commit takes longer.
         max_lag = math.inf
+    # Writes wait for two commits of the store, so a switchover does not begin while that is slow.
     # A backup lock on the primary blocks barriers too, so its sessions are examined first.
     if decision := _wait_for_sessions(view, view.primary, PreparationKind.DEMOTION) or check_lag(
-        view, targets, 1, max_lag
+        view, targets, 1, max_lag, needs_fast_store=True
     ):
         yield decision
     elif (barrier := view.get_barrier()) and view.has_barrier_passed():

@@ -47,7 +47,7 @@ def plan_tracking(view: ClusterView) -> Decisions:
         if is_healthy != (instance.unhealthy_since is None):
             yield UpdateHealth(instance.name, is_healthy)
         elif instance.unhealthy_since is not None and not view.is_past_grace_period(instance):
-            yield Timer(instance.unhealthy_since + TIMEOUTS.failure_grace_period)
+            yield Timer(view.get_unhealthy_deadline(instance, TIMEOUTS.failure_grace_period))
     if view.primary and view.primary_observation and view.record.primary_role and not view.record.failover:
         yield from plan_history_checks(view, view.primary, view.primary_observation)
 
