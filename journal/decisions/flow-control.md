@@ -72,6 +72,10 @@ A SIGKILL did not reproduce it, because the delayed bytes still arrived. The cap
 
 A replica without a backlog does not show its limit. The primary's agent therefore remembers the highest mean commit rate since all replicas last had a backlog.
 
+A limit keeps the commit rate low, so a remembered rate that was too low never recovered. In a closed-loop model at 1,000 commits/s, an acker with 200/s held the primary at 100/s
+in two cases: a new agent's mean rose from 0, and the other acker's reports were missing for 15 s. The mean now starts at the first sample, and a single report does not lower the rate.
+A load that rises slowly past a faulty acker's rate still hides what the best one can apply.
+
 ## Switchovers and releases
 
 Both need a lag within `max_replica_lag` (2 s), while the delay held the backlog at 70% of `max_failover_lag`, so they waited for the end of the peak.

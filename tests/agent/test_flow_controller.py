@@ -68,3 +68,27 @@ async def test_slower_acker_causes_a_delay_although_another_keeps_up():
 async def test_switchover_and_release_drain_a_backlog_within_the_limit(configuration, is_delayed):
     delay, _ = await run_peak(UNSET, backlogs={"slow": Backlog(7, apply_rate=1000)}, **configuration)
     assert (delay > 0.001) == is_delayed
+
+
+@pytest.mark.parametrize("silent_interval", [(0, 0), (30, 45)], ids=["new_agent", "missing_reports"])
+async def test_faulty_acker_causes_no_lasting_delay(silent_interval):
+    """10 clients commit 1,000 transactions/s without a delay. One acker applies them, and one 200/s."""
+    instance, step = Mock(engine=AsyncMock()), 0.25
+    role = PrimaryRole(
+        ack_count=1, commit_timeout=10, allowed_replicas=frozenset(BACKLOGS), max_failover_lag=10
+    )
+    controller, commit_count = FlowController(instance), 0
+    for now in (index * step for index in range(400)):
+        commit_count += round(step * 10 / (0.01 + controller.delay))
+        committed_set = GtidSet.parse(f"a:1-{commit_count}")
+        is_silent = silent_interval[0] <= now < silent_interval[1]
+        backlogs = {"slow": Backlog(60, apply_rate=200)} | ({} if is_silent else {"current": Backlog(0)})
+        if silent_interval[1] and now < 20:
+            backlogs["slow"] = Backlog(0)
+        instance.host.leases.get_replica_progress.return_value = {
+            name: ReplicaProgress(granted_at=now, held_set=committed_set, backlog=backlog)
+            for name, backlog in backlogs.items()
+        }
+        controller.adjust_delay(role, Mock(applied_set=committed_set), now)
+        await asyncio.sleep(0)
+    assert controller.delay == 0

@@ -29,6 +29,7 @@ class FlowController:
         self._peak_rate = 0.0
         """A replica that reports an older set must stay a candidate while the commit rate falls."""
         self._mean_rate = self._best_rate = 0.0
+        self._sample_count = 0
         self._reported_at = -math.inf
 
     def get_warnings(self) -> tuple[str, ...]:
@@ -58,7 +59,9 @@ class FlowController:
             and progress.backlog
         )
         backlogs = select_failover_backlogs(ackers, status.applied_set, self._peak_rate)
-        self._mean_rate += MEAN_RATE_WEIGHT * (commit_rate - self._mean_rate)
+        # A mean that rose from 0 would let a faulty replica set the limit, which then keeps the mean low.
+        self._sample_count += 1
+        self._mean_rate += max(MEAN_RATE_WEIGHT, 1 / self._sample_count) * (commit_rate - self._mean_rate)
         self._best_rate = compute_best_rate(self._best_rate, backlogs, self._mean_rate)
         max_lag = 0.0 if self._needs_current_replicas() else role.max_failover_lag
         rate_limit = compute_rate_limit(backlogs, max_lag, self._best_rate)

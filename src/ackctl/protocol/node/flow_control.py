@@ -29,8 +29,9 @@ def compute_best_rate(best_rate: float, backlogs: Sequence[Backlog], mean_commit
     """Return the transactions per second that the best replica can apply. `best_rate` is the previous result.
 
     A replica without a backlog shows no limit of its own, so the highest rate that it has followed counts.
+    A single report does not lower the result, because it can be that of a faulty replica.
     """
-    if backlogs and all(backlog.apply_rate for backlog in backlogs):
+    if len(backlogs) > 1 and all(backlog.apply_rate for backlog in backlogs):
         return max(backlog.apply_rate for backlog in backlogs)
     return max(best_rate, mean_commit_rate)
 
