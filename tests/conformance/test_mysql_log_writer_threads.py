@@ -22,10 +22,11 @@ NO_BACKGROUND_FLUSHING = (
 )
 
 
-@pytest.mark.parametrize("end", ["redo_usage", "promotion", "release"])
+@pytest.mark.parametrize("end", ["redo_usage", "small_capacity", "promotion", "release"])
 async def test_log_writer_threads_return(mysql_cluster, monkeypatch, end):
     monkeypatch.setattr(backlog_tuning, "MIN_BACKLOG_COUNT", 2)
     monkeypatch.setattr(backlog_tuning, "MIN_REDO_CAPACITY", 0)
+    monkeypatch.setattr(backlog_tuning, "HOLD_DURATION", 3600.0)
     primary, replica = await mysql_cluster.start_members(1, ack_count=1)
     await replica.attach_to(primary)
 
@@ -58,6 +59,10 @@ async def test_log_writer_threads_return(mysql_cluster, monkeypatch, end):
         await replica.engine.disconnect()
         await replica.execute_as_root(NO_BACKGROUND_FLUSHING)
         await wait_until(add_redo)
+    elif end == "small_capacity":
+        await replica.execute_as_root("SET GLOBAL innodb_redo_log_capacity = %s", 31 * 1024**2)
+        monkeypatch.setattr(backlog_tuning, "MIN_REDO_CAPACITY", 32 * 1024**2)
+        await wait_until(poll_replica, lambda value: value == "ON")
     elif end == "promotion":
         await replica.detach()
         await replica.engine.set_read_only(is_read_only=False)

@@ -73,19 +73,22 @@ class BacklogTuner:
             await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
             await asyncio.to_thread(self._marker_path.unlink, missing_ok=True)
         if is_tuned and process and self._process.guard.is_current(process.pid):
-            await self._stop_log_threads(session)
+            await self._reconcile_log_threads(session)
         if hasattr(os, "SCHED_BATCH") and process:
             # The server may have exited, or may have another user.
             with contextlib.suppress(OSError):
                 await self._schedule_workers(session, process.pid, is_tuned=is_tuned)
         self._is_tuned = is_tuned
 
-    async def _stop_log_threads(self, session: Session) -> None:
-        """The guard starts them again before the redo log is full."""
+    async def _reconcile_log_threads(self, session: Session) -> None:
+        """Stop them if the redo log has room. The guard starts them again before it is full."""
         rows = await session.execute(log_writer_threads.REDO_STATE_QUERY)
         state = log_writer_threads.parse_redo_state((row["name"], row["value"]) for row in rows)
-        has_headroom = state.capacity >= MIN_REDO_CAPACITY and state.usage < MAX_INITIAL_REDO_USAGE
-        if state.has_log_threads and has_headroom:
+        if state.capacity < MIN_REDO_CAPACITY:
+            # A new option or the end of a donor's clone can lower the capacity while the threads are off.
+            if not state.has_log_threads:
+                await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = ON")
+        elif state.has_log_threads and state.usage < MAX_INITIAL_REDO_USAGE:
             await asyncio.to_thread(self._marker_path.touch)
             await session.execute(f"SET GLOBAL {LOG_WRITER_THREADS} = OFF")
 
