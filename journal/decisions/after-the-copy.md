@@ -84,7 +84,7 @@ The last row is the cost: smaller batches need more fsyncs, and one cleaner has 
 In the reference growth at a quarter of the size, on 6 shared cores, the recovery took 10.8 and 11.5 s before, and 7.9 and 10.1 s after. The growths took 58 and 58 s, and 53 and 59 s; other pacing changes and other load lay between them.
 
 The variable is read-only, so the server keeps it. A start with fewer pages truncates the doublewrite files before it has repaired torn pages from them.
-Only an instance that was initialized with the option therefore gets it.
+Only an instance that was initialized with the option therefore gets it, and only until the user declares a value: the removal of that value would otherwise lower it to 16.
 
 ### The wait for the first checkpoint
 

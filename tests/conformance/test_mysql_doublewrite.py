@@ -35,3 +35,9 @@ async def test_only_encrypted_servers_that_began_with_small_batches_have_them(my
     primary.engine = type(primary.engine)(replace(primary.context, settings=settings))
     await primary.start_process()
     assert await primary.execute_as_root(PAGE_COUNT_QUERY) == 64
+
+    # After a crash, a start with 16 pages would truncate the files that hold batches of 64.
+    await primary.engine.stop()
+    primary.engine = type(primary.engine)(primary.context)
+    await primary.start_process()
+    assert await primary.execute_as_root(PAGE_COUNT_QUERY) == 128

@@ -271,7 +271,8 @@ def _get_flush_options(context: InstanceContext, *, is_initialization: bool) -> 
     if is_initialization:
         return _ENCRYPTED_FLUSH_OPTIONS if needs_keyring(get_user_options(context)) else {}
     with contextlib.suppress(FileNotFoundError):
-        if read_started_options(context).items() >= _ENCRYPTED_FLUSH_OPTIONS.items():
+        options = read_started_options(context)
+        if options.items() >= _ENCRYPTED_FLUSH_OPTIONS.items() and "innodb_doublewrite_pages" not in options:
             return _ENCRYPTED_FLUSH_OPTIONS
     return {}
 
