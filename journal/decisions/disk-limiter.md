@@ -58,6 +58,15 @@ Its stall log found the last four items below.
 - The first second of a start, and the cache load of a replica that was still fenced, escaped the limiter, with stalls of 50 to 70 ms.
 - A probe also waits on an idle device when the journal's thread lacks a CPU, probably for the update of its file's time. That cut a queueing disk's budget from 37 to 8 MB/s. Further ones then confirmed that limit, and the small copy took 105 s. A single such wait now counts only when the rate probes for a higher limit, or after a burst.
 
+## Faults on a throttled device
+
+Two encrypted clusters shared a loop device that their own writes saturated, at 40 or 60 MB/s. A replica returned after 12 s, and was paced.
+
+- Each unknown lag restarted its pacing at the share of 2%, at which a status query timed out and the applier's mode changed every 3 s. The replica applied
+  1 transaction/s with a lag of 143 s. The share now outlasts those interruptions. The return still took 118 s instead of about 140 s, in one run each on an overloaded machine.
+- A paused limiter later read the jobs of connections that the agent had abandoned, and would suspend a server that had been released. It now ignores them.
+- A failover that needed the replica, with its limiter paused and its server suspended, took 4.4 s. The server then had all cores.
+
 ## Open
 
 [A later entry](flat-latency.md) has measurements with MySQL, and the changes that followed.

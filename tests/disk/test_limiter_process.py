@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import math
 import os
+import socket
 import subprocess
 import sys
 import time
 from signal import SIGCONT, SIGSTOP
 from unittest import mock
 
+import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
@@ -107,6 +109,23 @@ async def test_end_of_the_connection_resumes_the_process(ensure_limiter):
             await wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_job_of_a_closed_connection_suspends_no_process(monkeypatch, is_closed):
+    """A paused limiter reads a job after the agent's timeout, when the process may be a primary."""
+    monkeypatch.setattr(server, "DiskBudget", mock.Mock(return_value=mock.Mock(report=DiskReport())))
+    monkeypatch.setattr(server, "LimitedProcess", limited_process := mock.Mock())
+    device = mock.Mock(read_sample=lambda: mock.Mock(time=0.0))
+    limiter = server.LimiterServer(mock.Mock(), device, DiskCapacity(), print)
+    connection, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with connection, peer:
+        limiter._connections.append(connection)
+        peer.send(msgspec.msgpack.encode(ProcessJob(os.getpid())))
+        if is_closed:
+            peer.close()
+        limiter._receive_message(connection)
+    assert limited_process.called != is_closed
 
 
 @pytest.mark.parametrize("share", [MIN_RUNNING_SHARE, 0.25])
@@ -273,3 +292,18 @@ def test_catch_up_gets_more_time_only_while_its_backlog_does_not_shrink(lags, ex
     for index, lag in enumerate(lags):
         progress.add_lag(lag, index * PROGRESS_INTERVAL)
     assert progress.min_running_share == expected_factor * MIN_RUNNING_SHARE
+
+
+async def test_returning_replica_keeps_its_running_share_after_an_interruption(monkeypatch):
+    """A restart of the applier, or a status query that times out, makes the lag unknown."""
+    instance, shares = mock.MagicMock(), []
+
+    async def pace_catch_up(instance, pacer, progress, fence_deadline):
+        shares.append(progress.min_running_share)
+        progress.min_running_share = 1.0
+
+    monkeypatch.setattr(start_pacer, "_pace_catch_up", pace_catch_up)
+    task = asyncio.create_task(start_pacer.pace_returning_replica(instance))
+    await wait_until(lambda: len(shares) > 1)
+    task.cancel()
+    assert shares[:2] == [MIN_RUNNING_SHARE, 1.0]

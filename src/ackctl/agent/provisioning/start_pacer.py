@@ -62,9 +62,11 @@ async def pace_first_start(instance: Instance) -> None:
 async def pace_returning_replica(instance: Instance) -> None:
     """Pace the applier of an instance that has served before, while it has a backlog. Cancel to end."""
     marker_path = instance.engine.context.runtime_directory / MARKER_FILE
+    # A small running share can make the lag unknown, which interrupts the pacing and must not reset it.
+    progress = CatchUpProgress()
     while True:
         with contextlib.closing(ProcessPacer(instance, marker_path)) as pacer:
-            await _pace_catch_up(instance, pacer, CatchUpProgress(), 0.0)
+            await _pace_catch_up(instance, pacer, progress, 0.0)
         await asyncio.sleep(BACKLOG_POLL_INTERVAL)
 
 

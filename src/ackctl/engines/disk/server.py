@@ -145,7 +145,8 @@ class LimiterServer:
             self._requests[connection] = message
             return
         if isinstance(message, ProcessJob):
-            self._set_process(connection, message)
+            # After a pause of the limiter, the agent has released that process, which may serve clients.
+            self._set_process(connection, None if _is_closed_by_peer(connection) else message)
         else:
             self._budget.declare_capacity(message.capacity)
         _send_message(connection, self._budget.report)
@@ -170,6 +171,12 @@ def _format_reduction(reduction: Reduction) -> str:
         f"in the {'kernel' if stall.is_certain else 'device'} at {byte_rate / 1e6:.0f} MB/s and "
         f"{request_rate:.0f} IOPS; budget {new_byte_rate / 1e6:.0f} MB/s and {new_request_rate:.0f} IOPS"
     )
+
+
+def _is_closed_by_peer(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLHUP)
+    return bool(poller.poll(0))
 
 
 def _send_message(connection: socket.socket, message: msgspec.Struct) -> None:
