@@ -59,7 +59,7 @@ The real planner with modeled agents, 3 s for each commit and a lost instance at
 | After | 90 | 0 | 0 | 0 |
 
 `zone_faults` with 18 clusters, once each on saturated cores: the longest stall went from 14.0 to 14.2 s in `slow-store`, and from 18.0 to 7.3 s in `link-slow-store`.
-The latter also depends on which controller owned the clusters. A growth now finished during the fault, in 34 s.
+With 24 clusters it was 13.8 and 14.3 s afterward. It also depends on which controller owned the clusters. A growth now finished during the fault, in 34 s.
 
 Storing later start times in the record would cost another commit, so the controller keeps the slow commits in memory. A new owner starts without them.
 A switchover keeps the strict age of its barrier: it would stop writes for several commits, and can wait.
