@@ -63,7 +63,7 @@ Its stall log found the last four items below.
 Two encrypted clusters shared a loop device that their own writes saturated, at 40 or 60 MB/s. A replica returned after 12 s, and was paced.
 
 - Each unknown lag restarted its pacing at the share of 2%, at which a status query timed out and the applier's mode changed every 3 s. The replica applied
-  1 transaction/s with a lag of 143 s. The share now outlasts those interruptions. The return still took 118 s instead of about 140 s, in one run each on an overloaded machine.
+  1 transaction/s with a lag of 143 s. The share now outlasts those interruptions. The return took 78 s instead of about 140 s, and 118 s if a lag under 2 s still reset the share. That is one run each, under different overloads of the machine.
 - A paused limiter later read the jobs of connections that the agent had abandoned, and would suspend a server that had been released. It now ignores them.
 - A failover that needed the replica, with its limiter paused and its server suspended, took 4.4 s. The server then had all cores.
 

@@ -157,3 +157,12 @@ I had expected twice the rate. It gained nothing that the turns could show, so t
 
 In the third run the server wrote 71,000 pages and read 55,000, and the prefetch added 1% to the reads. My reading is that 64 workers already read in parallel, unlike a batch's one session,
 and that a pool of 48 to 96 MB is limited by flushing. I did not confirm that the pages arrived before the workers. A pool of production size may differ.
+
+## The dispatcher and 2 MB transactions
+
+Three encrypted clusters took the workload `spills` in turns, in two runs of 9 and 15 rounds on a busy machine. The medians show a loss of 3 to 5% whose cause is not known.
+
+| Dispatcher | Rate against no guard | CPU of both guards for each transaction |
+|---|---|---|
+| Before the fast path for syncs and the queue of repetitions | 0.76, 0.80 | 35, 36 ms |
+| With both | 0.73, 0.76 | 43, 42 ms |
