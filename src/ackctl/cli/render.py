@@ -278,6 +278,7 @@ def _format_zone_loss(cluster: ClusterStatus) -> str:
 def _format_notes(cluster: ClusterStatus) -> str:
     notes = [note for instance in cluster.instances for note in _list_notes(instance)]
     notes += [_format_zone_loss(cluster)] if cluster.survives_zone_loss is False else []
+    notes += [format_reason(cluster)] if cluster.reason_code == "primary_outside_zones" else []
     notes += [f"throttle: {format_throttle(cluster.throttle)}"] if cluster.throttle else []
     return "; ".join(dict.fromkeys(notes))
 

@@ -104,6 +104,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         tuple[str, ...] | UnsetType,
         Meta(description="The zones that may receive new instances. The default is every zone."),
     ] = UNSET
+    primary_zones: Annotated[
+        tuple[str, ...] | UnsetType,
+        Meta(description="The zones in which the primary should run. The default is every zone."),
+    ] = UNSET
     max_log_size: Annotated[
         int | UnsetType,
         Meta(description="The log that each instance keeps, apart from what another member needs."),
@@ -131,6 +135,9 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     labels: dict[str, str] = {}
     sim: SimSettings = SimSettings()
     mysql: MysqlSettings = MysqlSettings()
+
+    def is_primary_zone(self, zone: str) -> bool:
+        return not self.primary_zones or zone in self.primary_zones
 
     def get_max_log_size(self) -> int:
         if self.max_log_size is not UNSET:

@@ -132,11 +132,7 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
             parse_window(spec.switchover_window)
         except ValueError as error:
             yield f"switchover_window={spec.switchover_window!r} is invalid: {error}"
-    if spec.zones is not UNSET:
-        yield from _check_range("the number of zones", len(spec.zones), 1, MAX_ZONE_COUNT)
-        for zone in spec.zones[:MAX_ZONE_COUNT]:
-            if not re.fullmatch(HOST_NAME_PATTERN, zone):
-                yield f"zones has the invalid name {zone[:64]!r}; use the zone names of the hosts"
+    yield from _find_zone_problems(spec)
     yield from _check_range("sim.data_size", spec.sim.data_size, 0, _MAX_BYTES, "B")
     yield from _check_range("sim.link_bandwidth", spec.sim.link_bandwidth, 1000, _MAX_BYTES, "B/s")
     for key in ("start_time", "recovery_time"):
@@ -160,6 +156,30 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
                 f"label {key!r}={value!r} is invalid; a key or value has 1 to 63 letters, digits, "
                 "'.', '/', '-' or '_', and starts with a letter or digit"
             )
+
+
+def _find_zone_problems(spec: ClusterSpec) -> Iterator[str]:
+    for key, zones in (("zones", spec.zones), ("primary_zones", spec.primary_zones)):
+        if zones is not UNSET:
+            yield from _check_range(f"the number of {key}", len(zones), 1, MAX_ZONE_COUNT)
+            for zone in zones[:MAX_ZONE_COUNT]:
+                if not re.fullmatch(HOST_NAME_PATTERN, zone):
+                    yield f"{key} has the invalid name {zone[:64]!r}; use the zone names of the hosts"
+    if spec.zones and spec.primary_zones and set(spec.zones).isdisjoint(spec.primary_zones):
+        yield (
+            f"primary_zones={list(spec.primary_zones)} has none of zones={list(spec.zones)}; "
+            "add a zone to either key"
+        )
+
+
+def validate_primary_zones(name: str, spec: ClusterSpec, hosts: Mapping[str, HostSpec]) -> None:
+    """Raise `ValidationError` if none of the registered `hosts` could run the primary."""
+    zones = sorted({host.zone for host in hosts.values() if not spec.zones or host.zone in spec.zones})
+    if spec.primary_zones and not any(map(spec.is_primary_zone, zones)):
+        raise ValidationError(
+            f"{name}: primary_zones={list(spec.primary_zones)} has no host; "
+            f"the hosts that the cluster may use are in the zones {zones}"
+        )
 
 
 def check_backup_url(key: str, url: str) -> Iterator[str]:

@@ -304,7 +304,30 @@ def request_switchover(record: ClusterRecord, target: str | None, now: float) ->
             raise CommandError(f"{record.name}: {target} is {instance.defect_kind}; choose another replica")
         if instance.is_leaving or instance.replacement_cause or not instance.has_data:
             raise CommandError(f"{record.name}: {target} is being cloned or removed; choose another replica")
+    _check_switchover_zone(record, primary, target)
     return replace(record, switchover=Switchover(requested_at=now, target=target))
+
+
+def _check_switchover_zone(record: ClusterRecord, primary: InstanceRecord, target: str | None) -> None:
+    """The planner would undo a switchover that leaves `primary_zones`."""
+    spec = record.spec
+    if not spec.primary_zones:
+        return
+    setting = f"primary_zones={list(spec.primary_zones)}"
+    if target is not None and not spec.is_primary_zone(zone := record.instances[target].placement.zone):
+        raise CommandError(
+            f"{record.name}: {target} is in zone {zone}, outside {setting}; choose another replica, "
+            "change primary_zones, or run `ackctl drain --primaries-only`"
+        )
+    has_candidate = any(
+        item is not primary and not item.is_removed and spec.is_primary_zone(item.placement.zone)
+        for item in record.instances.values()
+    )
+    if spec.is_primary_zone(primary.placement.zone) and not has_candidate:
+        raise CommandError(
+            f"{record.name}: no replica is in {setting}; run `ackctl rebalance {record.name}`, "
+            "change primary_zones, or run `ackctl drain --primaries-only`"
+        )
 
 
 def hold_instance(record: ClusterRecord, name: str, duration: float, now: float) -> ClusterRecord:

@@ -130,3 +130,14 @@ class PrimaryHostNotUpgraded(Reason, frozen=True):
     host: str
     version: str
     replica_version: str
+
+
+class PrimaryOutsideZones(Converged, frozen=True):
+    message_template = (
+        "primary {instance} is in zone {zone}, outside primary_zones, and returns once a replica there is "
+        "ready on an uncordoned host and the backoff has ended"
+    )
+    action_template = "if no replica is in primary_zones, run `ackctl rebalance {cluster}`"
+    cluster: str
+    instance: str
+    zone: str

@@ -447,6 +447,10 @@ class ClusterRecord(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     switchover: Switchover | None = None
     slow_disk_switchover_at: float | UnsetType = UNSET
     """When the last switchover because of a slow disk started."""
+    primary_return_at: float | UnsetType = UNSET
+    """When the last switchover back to `primary_zones` started."""
+    primary_return_count: int | UnsetType = UNSET
+    """The position of that switchover in its backoff sequence, from 1."""
     holds: dict[str, float] = {}
     """Until when each replica is held for maintenance."""
     waits_skipped_at: float | None = None

@@ -43,12 +43,13 @@ def plan_rebalance(
         ]
         returned = [item for item in usable_replicas if moves_replicas and would_restore_zone(view, item)]
         move = find_replica_move(view, resources) if moves_replicas else None
-        options[record.name] = [
+        locations = [
             Location(replica.placement.zone, replica.placement.host)
             for replica in usable_replicas
             if (replica in returned or not replica.replacement_cause)
             and not (move and move.instance == replica.name)
         ] + ([Location(move.zone)] if move else [])
+        options[record.name] = [item for item in locations if record.spec.is_primary_zone(item.zone)]
         if move or returned:
             uneven_names.add(record.name)
     targets = assign_primaries(primaries, options)

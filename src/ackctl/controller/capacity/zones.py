@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from ackctl.protocol.planner.primary_zones import adds_candidate, count_missing_candidates
 from ackctl.protocol.planner.sizing import get_max_zone_size
 from ackctl.protocol.record import ClusterRecord
 
@@ -11,6 +12,8 @@ from ackctl.protocol.record import ClusterRecord
 class ZoneRank(NamedTuple):
     """The lowest rank is the best. Clone queues decide only between zones that tolerate the same failures."""
 
+    omits_candidate: bool
+    """`primary_zones` needs this instance, and the zone would not provide it."""
     breaks_failover_quorum: bool
     is_overfull: bool
     """The loss of the zone would leave fewer than `ack_floor` replicas."""
@@ -21,8 +24,8 @@ class ZoneRank(NamedTuple):
     member_count: int
 
     @property
-    def risks(self) -> tuple[bool, bool, bool, bool]:
-        return self[:4]
+    def risks(self) -> tuple[bool, ...]:
+        return self[:5]
 
 
 def count_members(record: ClusterRecord) -> Counter[str]:
@@ -32,6 +35,12 @@ def count_members(record: ClusterRecord) -> Counter[str]:
         for instance in record.instances.values()
         if instance.holds_slot and not instance.replacement_cause
     )
+
+
+def needs_candidate(record: ClusterRecord, counts: Counter[str]) -> bool:
+    """The first primary and the last replicas go to `primary_zones`. The others spread the cluster first."""
+    remaining_count = record.spec.replicas + 1 - counts.total() if record.primary else 1
+    return count_missing_candidates(record.spec, counts) >= max(1, remaining_count)
 
 
 def rank_zones(record: ClusterRecord, wave_counts: Mapping[str, int]) -> dict[str, ZoneRank]:
@@ -50,6 +59,11 @@ def rank_zones(record: ClusterRecord, wave_counts: Mapping[str, int]) -> dict[st
     is_growth = not any(item.replacement_cause and not item.is_removed for item in record.instances.values())
     return {
         zone: ZoneRank(
+            needs_candidate(record, counts)
+            and (
+                not adds_candidate(record.spec, counts, zone)
+                or (record.spec.cross_zone_acks and zone == avoided_zone)
+            ),
             zone == avoided_zone,
             zone in full_zones,
             counts[zone] > 0 and replica_counts.total() - replica_counts[zone] < record.spec.ack_count,

@@ -2,7 +2,7 @@
 
 import math
 
-from ackctl.controller.capacity.zones import count_members
+from ackctl.controller.capacity.zones import count_members, needs_candidate
 from ackctl.lab.model import agent, disk, durations, relay_log, rows, safety
 from ackctl.lab.model.state import (
     AGENT_UNREACHABLE,
@@ -17,6 +17,7 @@ from ackctl.protocol import planner
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.log import eviction
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.primary_zones import adds_candidate
 from ackctl.protocol.record import ClusterRecord, InstanceRecord, Placement
 from ackctl.protocol.recovery import identity
 from ackctl.protocol.recovery.summary import create_summary, needs_new_summary
@@ -40,7 +41,10 @@ class ModelResources:
             return None
         zone_sizes = count_members(record)
         host = f"{record.name}-{record.last_instance_number + 1}"
-        return Placement(host, min(ZONES, key=zone_sizes.__getitem__), host)
+        zones = [zone for zone in ZONES if adds_candidate(record.spec, zone_sizes, zone)]
+        if not (zones and needs_candidate(record, zone_sizes)):
+            zones = list(ZONES)
+        return Placement(host, min(zones, key=zone_sizes.__getitem__), host)
 
     def _is_spare_host_used(self, record: ClusterRecord) -> bool:
         """The operator provides a new host for each one that is broken or drained."""

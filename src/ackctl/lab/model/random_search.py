@@ -3,6 +3,8 @@
 import random
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.lab.model import (
     commands,
@@ -18,6 +20,7 @@ from ackctl.lab.model import (
 )
 from ackctl.lab.model.execution import Execution, TracedExecution, list_system_actions
 from ackctl.lab.model.state import Action
+from ackctl.protocol.commands import declare_spec
 from ackctl.protocol.disk import DiskPressure
 from ackctl.protocol.log.purge import LogHold
 from ackctl.protocol.observation import Observation
@@ -34,6 +37,8 @@ LIFECYCLE_SEEDS = range(8 * 10**8, FOREIGN_GTID_SEEDS.start)
 """These schedules add summaries, processes without a shutdown guard, and `_choose_lifecycle_event`."""
 ROW_SEEDS = range(7 * 10**8, LIFECYCLE_SEEDS.start)
 """These schedules add silent changes of rows and `ackctl verify`. Half of them have no other fault."""
+PRIMARY_ZONE_SEEDS = range(6 * 10**8, ROW_SEEDS.start)
+"""These schedules begin with the declaration of one or two `primary_zones`."""
 PURGING_SEED_INTERVAL = 5
 """In the schedules whose seed is a multiple of this, agents purge their logs and disks fill up."""
 RELAY_LOG_SEED_INTERVAL = 7
@@ -88,6 +93,11 @@ class RandomSchedule:
             self.world.summary_number = 0
             if generator.random() < 0.5:
                 liveness.remove_shutdown_guards(self.execution)
+        if seed in PRIMARY_ZONE_SEEDS:
+            zones = tuple(generator.sample(controller.ZONES, generator.randint(1, 2)))
+            self.world.record = declare_spec(
+                self.world.record, replace(self.world.record.spec, primary_zones=zones)
+            )
         self._backups: list[tuple[ClusterRecord, int | None]] = []
         self._sent_holds: list[LogHold] = []
         self._stored_records: list[ClusterRecord] = []

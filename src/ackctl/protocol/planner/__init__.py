@@ -14,6 +14,7 @@ from ackctl.config.spec import MAX_REPLICA_COUNT
 from ackctl.protocol.observation import Observation
 from ackctl.protocol.planner import lag, verification
 from ackctl.protocol.planner.decisions import Timer
+from ackctl.protocol.planner.primary_return import explain_outside_primary
 from ackctl.protocol.planner.priorities import iterate_decisions
 from ackctl.protocol.planner.unguarded import explain_unguarded_servers
 from ackctl.protocol.reasons import (
@@ -147,7 +148,7 @@ def plan_next_step(
         return CompleteResize(record.generation)
     outcome = outcome or verification.explain_suspicions(view)
     outcome = outcome or lag.explain_lag(view) or lag.explain_prepared_branches(view)
-    outcome = outcome or explain_unguarded_servers(view) or Wait(Converged())
+    outcome = outcome or explain_unguarded_servers(view) or explain_outside_primary(view) or Wait(Converged())
     return type(outcome)(_get_root_reason(view, outcome.reason), min(deadlines, default=None))
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from ackctl.protocol.eligibility import may_promote
 from ackctl.protocol.log.replication import can_replicate_from, get_received_position
 from ackctl.protocol.observation import Observation
+from ackctl.protocol.planner.primary_zones import is_outside_primary_zones
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.timeouts import TIMEOUTS
 from ackctl.protocol.versions import is_older
@@ -18,6 +19,8 @@ NEWER_SERIES_PENALTY = 2 * TIMEOUTS.rebuild_penalty
 """An older replica may be unable to follow a newer primary, and its host cannot clone one."""
 HELD_BACKLOG_PENALTY = TIMEOUTS.rebuild_penalty / 2
 """The backlog of a held replica is applied only after its hold has ended. Its rebuild would end it too."""
+OUTSIDE_ZONES_PENALTY = 0.9 * TIMEOUTS.rebuild_penalty
+"""A switchover back to `primary_zones` costs less than the rebuild of a replica."""
 
 
 class Rank(NamedTuple):
@@ -29,6 +32,8 @@ class Rank(NamedTuple):
     """It takes no writes until all of its rows have been compared."""
     cost: float
     """Seconds without writes, and the penalties."""
+    is_outside_primary_zones: bool
+    """It would have to switch over."""
     negated_held_count: int
     """Fewer transactions are rolled back."""
     is_held: bool
@@ -52,13 +57,16 @@ def choose_candidate(
         observation = observations[candidate.name]
         is_newer = any(is_older(view, other, candidate) for other in view.get_retained_instances())
         apply_time = _estimate_apply_time(observation, elapsed)
+        is_outside = is_outside_primary_zones(view, candidate)
         return Rank(
             takes_no_writes=lacks_cross_zone_replicas(view, candidate) or math.isinf(apply_time),
             awaits_comparison=_awaits_comparison(view, candidate, observations),
             cost=apply_time
             + _estimate_rebuild_cost(view, candidate, observations)
             + NEWER_SERIES_PENALTY * is_newer
+            + OUTSIDE_ZONES_PENALTY * (is_outside and elapsed < TIMEOUTS.failover)
             + HELD_BACKLOG_PENALTY * (candidate.configuration.is_held and apply_time > 0),
+            is_outside_primary_zones=is_outside,
             negated_held_count=-len(observation.held_set),
             is_held=candidate.configuration.is_held,
             is_replica=candidate is not view.primary,

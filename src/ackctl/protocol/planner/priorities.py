@@ -20,6 +20,7 @@ from ackctl.protocol.planner import (
     failure_detection,
     isolation,
     preparation,
+    primary_return,
     rebalance,
     recomputed_values,
     removal,
@@ -94,6 +95,7 @@ def _plan_switchover(context: Context) -> Decisions:
         if request.is_automatic and view.record.is_paused:
             yield AbortSwitchover("the cluster is paused")
         targets = rebalance.list_primary_targets(view, context.primary, context.resources)
+        targets += primary_return.list_return_targets(view, context.primary, context.resources)
         is_move = any(target.name == request.target for target in targets)
         if request.is_automatic and not (context.primary.replacement_cause or view.record.restart or is_move):
             yield AbortSwitchover("its replacement or restart has ended")
@@ -247,6 +249,11 @@ PRIORITIES = (
     Operation(
         "a removal could take the target of a requested move",
         lambda c: rebalance.plan_primary_move(c.view, c.primary, c.resources),
+        is_pausable=True,
+    ),
+    Operation(
+        "a requested move can end in `primary_zones` too, which saves a switchover",
+        lambda c: primary_return.plan_primary_return(c.view, c.primary, c.resources),
         is_pausable=True,
     ),
     Operation("a pause explains why nothing is removed", lambda c: _explain_pause(c.view)),

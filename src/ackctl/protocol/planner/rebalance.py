@@ -7,6 +7,13 @@ from typing import NamedTuple
 from ackctl.protocol import record_updates
 from ackctl.protocol.planner.decisions import Decisions
 from ackctl.protocol.planner.departures import explain_switchover_wait
+from ackctl.protocol.planner.primary_zones import (
+    adds_candidate,
+    confine_targets,
+    count_other_members,
+    is_needed_as_candidate,
+    is_outside_primary_zones,
+)
 from ackctl.protocol.planner.sizing import get_desired_size, get_max_zone_size, would_restore_zone
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import Blocked, NoSwitchoverTarget, NoUncordonedReplica, Wait
@@ -22,19 +29,18 @@ class ReplicaMove(NamedTuple):
     zone: str
 
 
-def _count_other_members(view: ClusterView, replica: InstanceRecord) -> Counter[str]:
-    return Counter(item.placement.zone for item in view.get_retained_instances() if item is not replica)
-
-
 def _find_better_zone(view: ClusterView, replica: InstanceRecord, resources: Resources) -> str | None:
-    """Return the zone of a successor of `replica`, if that zone is empty or relieves an overfull one."""
+    """Return the zone of `replica`'s successor, if it is empty, adds a candidate or relieves a full zone."""
     record = record_updates.update_instance(
         view.record, replica.name, detected_cause=ReplacementCause.REBALANCED
     )
     engine_version = view.primary_observation.engine_version if view.primary_observation else ""
     if (placement := resources.choose_host(record, None, engine_version)) is None:
         return None
-    sizes, max_size = _count_other_members(view, replica), get_max_zone_size(record.spec)
+    sizes, max_size = count_other_members(view, replica), get_max_zone_size(record.spec)
+    is_target_candidate = adds_candidate(record.spec, sizes, placement.zone)
+    if is_target_candidate != is_needed_as_candidate(view, replica):
+        return placement.zone if is_target_candidate else None
     source_size, target_size = sizes[replica.placement.zone], sizes[placement.zone]
     is_better = target_size == 0 < source_size or target_size < max_size <= source_size
     return placement.zone if is_better else None
@@ -48,9 +54,19 @@ def find_replica_move(view: ClusterView, resources: Resources) -> ReplicaMove | 
     if any(would_restore_zone(view, instance) for instance in view.instances):
         return None
     sizes = Counter(instance.placement.zone for instance in retained)
+    replicas = [item for item in retained if item is not view.primary]
+    crowded = [item for item in replicas if sizes[item.placement.zone] > 1]
+    outside = [item for item in replicas if is_outside_primary_zones(view, item)]
+    return _find_move(view, outside, sizes, resources) or _find_move(view, crowded, sizes, resources)
+
+
+def _find_move(
+    view: ClusterView, replicas: list[InstanceRecord], sizes: Counter[str], resources: Resources
+) -> ReplicaMove | None:
     replica = max(
-        (item for item in retained if item is not view.primary and sizes[item.placement.zone] > 1),
+        replicas,
         key=lambda item: (
+            not is_needed_as_candidate(view, item),
             sizes[item.placement.zone],
             not item.has_data,
             view.is_past_grace_period(item),
@@ -99,11 +115,26 @@ def list_primary_targets(
 
     def is_requested(instance: InstanceRecord) -> bool:
         placement = instance.placement
-        return placement.zone == request.primary_zone and request.primary_host in (None, placement.host)
+        is_match = placement.zone == request.primary_zone and request.primary_host in (None, placement.host)
+        return is_match and not is_outside_primary_zones(view, instance)
 
     # The switchover comes last, so that a failover during the clones causes no further one.
     is_moving = any(item.replacement_cause in VOLUNTARY_CAUSES for item in view.instances)
     return [] if is_moving or is_requested(primary) else list(filter(is_requested, replicas))
+
+
+def choose_move_target(
+    view: ClusterView, targets: list[InstanceRecord], resources: Resources
+) -> InstanceRecord:
+    return min(
+        targets,
+        key=lambda item: (
+            view.is_lagging(item),
+            item.configuration.is_held,
+            resources.count_commit_neighbors(view.record, item.placement.host),
+            zlib.crc32(item.name.encode()),
+        ),
+    )
 
 
 def plan_primary_move(view: ClusterView, primary: InstanceRecord, resources: Resources) -> Decisions:
@@ -113,16 +144,9 @@ def plan_primary_move(view: ClusterView, primary: InstanceRecord, resources: Res
         return
     is_drained = _is_drained(view, primary, resources)
     replicas = list_primary_targets(view, primary, resources)
-    if targets := [target for target in get_switchover_targets(view) if target in replicas]:
-        target = min(
-            targets,
-            key=lambda item: (
-                view.is_lagging(item),
-                item.configuration.is_held,
-                resources.count_commit_neighbors(record, item.placement.host),
-                zlib.crc32(item.name.encode()),
-            ),
-        )
+    targets = [target for target in get_switchover_targets(view) if target in replicas]
+    if targets := confine_targets(view, targets, replicas):
+        target = choose_move_target(view, targets, resources)
         cause = f"{host} is drained of primaries" if is_drained else "the primaries are rebalanced"
         yield explain_switchover_wait(view, primary) or MovePrimary(target.name, cause)
     elif is_drained:

@@ -12,6 +12,7 @@ from ackctl.protocol.observation import InstanceState
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag, is_barrier_recent
 from ackctl.protocol.planner.departures import explain_removal_wait, explain_switchover_wait
 from ackctl.protocol.planner.preparation import plan_reader_drain
+from ackctl.protocol.planner.primary_zones import confine_targets
 from ackctl.protocol.planner.rejoin import plan_lost_commits
 from ackctl.protocol.planner.surplus import awaits_failed_replica, choose_surplus_replica
 from ackctl.protocol.planner.switchover import get_switchover_targets
@@ -60,7 +61,8 @@ def plan_removals(view: ClusterView, primary: InstanceRecord) -> Decisions:
         is_held = awaits_failed_replica(view, surplus)
         yield Wait(RemovalHeld(surplus.name)) if is_held else _plan_detachment(view, surplus)
     if primary.replacement_cause and not view.record.switchover:
-        has_target = any(not target.replacement_cause for target in get_switchover_targets(view))
+        targets = confine_targets(view, get_switchover_targets(view))
+        has_target = any(not target.replacement_cause for target in targets)
         yield (
             explain_switchover_wait(view, primary) or StartSwitchover()
             if has_target and ready_count > replica_count and _is_host_request_met(view, primary)

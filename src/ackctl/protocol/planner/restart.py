@@ -14,6 +14,7 @@ from ackctl.protocol.lifecycle_reasons import (
 )
 from ackctl.protocol.planner.decisions import Decision, Decisions, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, plan_reader_drain
+from ackctl.protocol.planner.primary_zones import confine_targets
 from ackctl.protocol.planner.sizing import get_desired_size
 from ackctl.protocol.planner.switchover import get_switchover_targets
 from ackctl.protocol.reasons import Blocked, Wait
@@ -203,6 +204,7 @@ def _plan_demotion(
     targets = get_switchover_targets(view)
     if view.record.spec.cross_zone_acks:
         targets = [target for target in targets if _has_ackers_without_primary(view, target)] or targets
+    targets = confine_targets(view, targets, targets)
     # Of several new instances, all but one stay.
     if sum(restart.is_spare(instance.name) for instance in view.instances) == 1:
         targets = [target for target in targets if not restart.is_spare(target.name)] or targets

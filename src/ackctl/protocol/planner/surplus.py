@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from ackctl.protocol.configuration import PreparationKind
 from ackctl.protocol.eligibility import is_withheld_from_clients
+from ackctl.protocol.planner.primary_zones import is_needed_as_candidate
 from ackctl.protocol.planner.sizing import get_desired_size, get_requested_hosts
 from ackctl.protocol.record import InstanceRecord
 from ackctl.protocol.versions import is_older
@@ -32,6 +33,8 @@ class RetentionRank(NamedTuple):
     """The switchover would be rolled back."""
     has_current_version: bool
     """A replica that is older than the primary may be unable to follow it."""
+    is_needed_as_candidate: bool
+    """Without it, a failover or a switchover would have to leave `primary_zones`."""
     preserves_zone: bool
     """It is its zone's only member, lags by at most `replace_after`, and another zone has a surplus."""
     is_needed_as_verified: bool
@@ -85,6 +88,7 @@ def choose_surplus_replica(view: ClusterView) -> InstanceRecord | None:
             is_needed_as_acker=is_ack_eligible and not has_spare_acker,
             is_switchover_target=switchover is not None and replica.name == switchover.target,
             has_current_version=not is_older(view, replica, view.primary),
+            is_needed_as_candidate=not is_far_behind and is_needed_as_candidate(view, replica),
             preserves_zone=preserves_zone,
             is_needed_as_verified=replica.rows.is_verified and not has_spare_verified,
             is_held=replica.configuration.is_held,

@@ -7,6 +7,7 @@ from ackctl.protocol.eligibility import find_setting_differences, may_promote
 from ackctl.protocol.log.replication import can_replicate_from, get_applied_position, get_received_position
 from ackctl.protocol.planner.decisions import Decision, Decisions, Timer, check_lag
 from ackctl.protocol.planner.preparation import explain_hold, is_wait_skipped, plan_preparation
+from ackctl.protocol.planner.primary_zones import confine_targets, is_outside_primary_zones
 from ackctl.protocol.reasons import (
     AwaitingBarrier,
     AwaitingConfirmation,
@@ -102,6 +103,10 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
     ]
     if switchover.is_for_slow_disk:
         targets = [replica for replica in targets if is_fast_target(view, replica)]
+        # Writes are slow meanwhile, so no other candidate is awaited.
+        targets = confine_targets(view, targets, targets)
+    elif switchover.target is None:
+        targets = _confine_default_targets(view, switchover, targets)
     if wait := _explain_unavailable_replica(view, has_target=bool(targets)):
         yield wait
         return
@@ -136,6 +141,15 @@ def plan_switchover_preparation(view: ClusterView, switchover: Switchover) -> De
         yield _wait_for_sessions(view, target, PreparationKind.PROMOTION) or GateWrites(target.name)
     else:
         yield Wait(AwaitingBarrier(view.record.ack_count))
+
+
+def _confine_default_targets(
+    view: ClusterView, switchover: Switchover, targets: list[InstanceRecord]
+) -> list[InstanceRecord]:
+    """An operator's switchover never leaves `primary_zones`, because the primary would return at once."""
+    if switchover.is_automatic or (view.primary and is_outside_primary_zones(view, view.primary)):
+        return confine_targets(view, targets)
+    return [target for target in targets if not is_outside_primary_zones(view, target)]
 
 
 def _explain_unfit_target(view: ClusterView, target: InstanceRecord) -> Reason | None:

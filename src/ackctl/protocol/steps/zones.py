@@ -38,3 +38,11 @@ class MovePrimary(StartSwitchover, frozen=True):
 
     def describe(self) -> str:
         return f"switchover to {self.target} starts, because {self.cause}"
+
+
+class ReturnPrimary(MovePrimary, frozen=True):
+    attempt_count: int
+
+    def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        record = super().apply(record, now)
+        return replace(record, primary_return_at=now, primary_return_count=self.attempt_count)

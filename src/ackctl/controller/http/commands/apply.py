@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec, HostSpec, MysqlSettings
-from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet
+from ackctl.config.validation import ValidationError, validate_cluster, validate_fleet, validate_primary_zones
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT, FleetInventory
 from ackctl.controller.agents.option_check import check_changed_options
 from ackctl.controller.http.commands.common import (
@@ -82,9 +82,16 @@ def _reject_host_aliases(agent_ids: Mapping[str, str | None], new_hosts: Mapping
 
 
 def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
-    validate_fleet(
-        {name: host.spec for name, host in cache.hosts.values.items()} | request.hosts, request.clusters
-    )
+    hosts = {name: host.spec for name, host in cache.hosts.values.items()} | request.hosts
+    validate_fleet(hosts, request.clusters)
+    for name, spec in request.clusters.items():
+        # The removal of a zone's last host must not fail every later `apply` of an unchanged declaration.
+        stored = cache.get_existing_cluster(name)
+        if stored is None or (stored.record.spec.zones, stored.record.spec.primary_zones) != (
+            spec.zones,
+            spec.primary_zones,
+        ):
+            validate_primary_zones(name, spec, hosts)
     if unknown_names := request.expected_generations.keys() - request.clusters.keys():
         raise ValidationError(
             f"expected_generations names {sorted(unknown_names)}, which are not in clusters"

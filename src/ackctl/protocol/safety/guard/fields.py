@@ -61,6 +61,8 @@ PERMITTED_KINDS: dict[type[Struct], dict[str, TransitionKind]] = {
         "failover": STEP | COMMAND | REBUILD,  # Intent
         "switchover": STEP | COMMAND | REBUILD,  # Policy
         "slow_disk_switchover_at": STEP,  # Policy
+        "primary_return_at": STEP,  # Policy
+        "primary_return_count": STEP,  # Policy
         "holds": STEP | COMMAND | REBUILD,  # Policy
         "waits_skipped_at": COMMAND,
         "throttle": STEP | COMMAND,  # Policy
