@@ -67,6 +67,14 @@ async def test_unusable_backup_is_abandoned(task, tmp_path, damage):
     assert (indexes, bool(error)) == (set(), True)
 
 
+async def test_backup_under_an_unknown_key_is_abandoned(task, tmp_path):
+    (tmp_path / "key").unlink()
+    create_key_file(tmp_path / "key")
+    indexes, error = await look_up_pages(task)
+    assert indexes == set()
+    assert "is not in the key file" in error
+
+
 @pytest.mark.parametrize("method", ["read", "list_names"])
 async def test_storage_that_hangs_is_abandoned(task, monkeypatch, method):
     monkeypatch.setattr(Repository, method, lambda *_: asyncio.Event().wait())

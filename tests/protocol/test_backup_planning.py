@@ -124,7 +124,12 @@ def test_growth_is_seeded_from_the_backups_replica_if_that_saves_time(data_size,
     last = replace(cluster.record.backups.last, instance="db-4")
     cluster.record = replace(cluster.record, backups=replace(cluster.record.backups, last=last))
     cluster.declare(replicas=5)
+    (plan,) = preview_changes(
+        [cluster.record], {"db": cluster.get_observations()}, cluster.resources, cluster.now
+    ).clusters
     clones = [step for step in cluster.run_for(0.1) if step.kind == "start_clone"]
+    planned_clones = [step.description for step in plan.steps if step.kind == "start_clone"]
+    assert planned_clones == [step.describe() for step in clones]
     assert [last.backup_id in step.describe() for step in clones] == [is_seeded] * 2
     if is_seeded:
         orders = [cluster.record.instances[step.instance].clone_order for step in clones]

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from time import monotonic
 
 from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock
-from ackctl.backup.errors import BackupError
+from ackctl.backup.errors import BackupError, InvalidObjectError
 from ackctl.backup.manifest import list_backup_objects, read_value
 from ackctl.relay import codec
 from ackctl.relay.basis import verify_pages
@@ -108,7 +108,12 @@ class SeedReader:
         return candidates
 
     async def _read_index(self, chunk_name: str) -> ChunkIndex:
-        index = await read_value(self._repository, chunk_name + INDEX_SUFFIX, ChunkIndex)
+        try:
+            index = await read_value(self._repository, chunk_name + INDEX_SUFFIX, ChunkIndex)
+        except InvalidObjectError as error:
+            # `StoredPages` would skip it, and under an unknown key download every index without a report.
+            self._record_error(str(error))
+            raise
         self._index_count += 1
         return index
 
