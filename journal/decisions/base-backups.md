@@ -57,6 +57,9 @@ A stale, damaged or foreign backup can therefore cost time, but no data. Digests
 A seed earns the link time of each offered block, found or not, and spends the time during which any lookup runs. Crediting only the found pages would have abandoned it in every hot file.
 Waiting until the indexes cover each offered region would have stalled on a file that has grown since the backup, so lookups wait only for the first 256.
 
+On six shared cores at a load average of about 100, a chain of two copied 200 MB of encrypted MySQL 8.4 under a cap of 2 MB/s. One pair of runs: with a seed that was usable for three quarters of its chunks,
+about 75 s, 26 MB on the link and 7 CPU s in each member's relay; with a deleted backup, about 50 s, 30 MB and 4 to 5 CPU s. The seed's `max_delay` of 20 s did not end it.
+
 In the scenario test a seeded clone sent 2.2 and 2.3 MB against 7.7 and 7.6 MB on a small encrypted MySQL (8.4 and 9.6), and 1.7 and 1.1 MB against 22.7 MB on the simulator.
 The time of a large growth and the download's effect on commits were not measured.
 
