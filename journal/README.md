@@ -48,6 +48,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Claims on slots and clone budgets](decisions/fleet-claims.md)
 - [Growing a whole fleet with uneven zones](decisions/fleet-growth.md)
 - [Surviving the loss of a zone, and rebalancing afterward](decisions/zone-loss.md)
+- [Host classes: options by label, and reserved memory](decisions/host-classes.md)
 - [Keeping the primary in chosen zones](decisions/primary-zones.md)
 - [Adopting a foreign MySQL cluster](decisions/foreign-cluster-adoption.md)
 - [Foreign keys on MySQL 9.6](decisions/foreign-keys.md)

@@ -78,7 +78,8 @@ def create_fleet_schema() -> Schema:
     for key in ("replicas", "ack_count", "ack_floor"):
         definitions["ClusterSpec"]["properties"][key] |= {"minimum": 1, "maximum": spec.MAX_REPLICA_COUNT}
     option_schema = {"type": ["string", "number", "boolean"]}
-    definitions["MysqlSettings"]["properties"]["options"]["additionalProperties"] = option_schema
+    for name in ("MysqlSettings", "MysqlOverride"):
+        definitions[name]["properties"]["options"]["additionalProperties"] = option_schema
     root = definitions.pop("Fleet")
     root["properties"]["defaults"] = {"$ref": "#/$defs/ClusterSpec"}
     root["properties"]["clusters"]["propertyNames"] = {"pattern": f"^{CLUSTER_NAME_PATTERN}$"}

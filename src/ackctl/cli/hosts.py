@@ -17,6 +17,13 @@ from ackctl.cli.waiting import WaitTarget, wait_until_ready
 _selection_options = options.combine_decorators(
     click.argument("hosts", nargs=-1, metavar="[HOST]..."),
     click.option("--zone", "zones", multiple=True, metavar="ZONE", help="Add this zone's hosts. Repeatable."),
+    click.option(
+        "--label",
+        "host_labels",
+        multiple=True,
+        metavar="KEY=VALUE",
+        help="Select hosts by label, within --zone if given. All given labels must match.",
+    ),
     options.dry_run_option,
     options.verbose_option,
     options.json_option,
@@ -27,8 +34,8 @@ _selection_options = options.combine_decorators(
 
 
 def _require_selection(arguments: dict[str, Any]) -> None:
-    if not (arguments["hosts"] or arguments["zones"]):
-        raise click.UsageError("Missing argument 'HOST...' or option '--zone'.")
+    if not (arguments["hosts"] or arguments["zones"] or arguments["host_labels"]):
+        raise click.UsageError("Missing argument 'HOST...' or option '--zone' or '--label'.")
 
 
 @click.command("hosts")

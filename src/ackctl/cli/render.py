@@ -311,8 +311,24 @@ def format_names(names: Sequence[str], limit: int = 3) -> str:
     return ", ".join(names[:limit]) + (f" and {len(names) - limit} more" if len(names) > limit else "")
 
 
+def _format_host_class(host: HostStatus) -> tuple[str, str]:
+    memory = f"{format_size(host.reserved_memory)}/{format_size(host.memory)}" if host.memory else "-"
+    return memory, ",".join(f"{key}={value}" for key, value in sorted(host.labels.items())) or "-"
+
+
 def format_fleet(fleet: FleetResponse) -> str:
-    header = ("HOST", "STATE", "ZONE", "ADDRESS", "SLOTS", "CLONES", *_DISK_COLUMNS, "INSTANCES")
+    class_columns = ("MEMORY", "LABELS") if any(host.memory or host.labels for host in fleet.hosts) else ()
+    header = (
+        "HOST",
+        "STATE",
+        "ZONE",
+        "ADDRESS",
+        "SLOTS",
+        *class_columns,
+        "CLONES",
+        *_DISK_COLUMNS,
+        "INSTANCES",
+    )
     rows = (
         (
             host.name,
@@ -320,6 +336,7 @@ def format_fleet(fleet: FleetResponse) -> str:
             host.zone,
             host.address,
             f"{host.used_slots}/{host.slots}",
+            *(_format_host_class(host) if class_columns else ()),
             host.clone_count,
             *(_format_disk(host.disk) if host.disk else "-" * len(_DISK_COLUMNS)),
             format_names([*host.instances, *(f"{name} (retained)" for name in host.retained_copies)], 8),

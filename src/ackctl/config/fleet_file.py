@@ -26,6 +26,7 @@ FLEET_UNITS = {
     "link_bandwidth": RATE,
     "disk_bandwidth": RATE,
     "data_size": SIZE,
+    "memory": SIZE,
     "start_time": DURATION,
     "recovery_time": DURATION,
     "log_retention": SIZE,
@@ -84,13 +85,19 @@ def convert_fleet(document: Mapping[str, Any]) -> Fleet:
 def _convert_cluster(settings: dict[str, Any], location: str) -> ClusterSpec:
     floor = settings.get("ack_floor")
     settings = {"ack_count": floor if type(floor) is int else 1} | settings
-    match settings:
-        case {"mysql": {"options": dict(options)}}:
-            texts = {
-                name: str(value).lower() for name, value in options.items() if isinstance(value, int | float)
-            }
-            settings = _merge_tables(settings, {"mysql": {"options": texts}})
+    if isinstance(mysql := _format_option_values(settings.get("mysql")), dict):
+        if isinstance(overrides := mysql.get("overrides"), list):
+            mysql = mysql | {"overrides": list(map(_format_option_values, overrides))}
+        settings["mysql"] = mysql
     return convert_table(settings, ClusterSpec, location, FLEET_UNITS)
+
+
+def _format_option_values(table: object) -> object:
+    """Convert the numbers and booleans among the `options` of `table` to strings."""
+    if not (isinstance(table, dict) and isinstance(options := table.get("options"), dict)):
+        return table
+    texts = {name: str(value).lower() for name, value in options.items() if isinstance(value, int | float)}
+    return table | {"options": options | texts}
 
 
 def _merge_tables(defaults: Mapping[str, Any], overrides: Mapping[str, Any]) -> dict[str, Any]:

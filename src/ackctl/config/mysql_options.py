@@ -1,6 +1,7 @@
 """The MySQL server options that ackctl fixes, and the validation of a user's additional options."""
 
 import fnmatch
+import functools
 import posixpath
 import re
 from collections.abc import Mapping
@@ -196,6 +197,12 @@ def _list_aliases(name: str) -> list[str]:
         aliases.append(aliases[-1][modifier.end() :])
     # mysqld reads `component.name` as `name` for the key cache `component`.
     return [*aliases, *(_list_aliases(name.partition(".")[2]) if "." in name else ())]
+
+
+@functools.lru_cache(maxsize=4096)
+def resolve_option_name(name: str) -> str:
+    """Return `name` without its modifier prefixes, in one spelling."""
+    return _list_aliases(name)[-1]
 
 
 def _disables_required_instrument(assignment: str) -> bool:

@@ -3,6 +3,7 @@
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
 
 MAX_REPLICA_COUNT = 8
 DEFAULT_MAX_LOG_SIZE = 1024**4
@@ -45,10 +46,19 @@ class SimSettings(Struct, frozen=True, tag="sim", tag_field="engine", forbid_unk
     ] = UNSET
 
 
+class MysqlOverride(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    host_labels: Annotated[dict[str, str], Meta(description="The labels that a host must all have.")]
+    options: Annotated[dict[str, str], Meta(description="These replace `mysql.options` of the same name.")]
+
+
 class MysqlSettings(Struct, frozen=True, tag="mysql", tag_field="engine", forbid_unknown_fields=True):
     options: Annotated[dict[str, str], Meta(description="Additional server options.")] = {}
     encryption: Annotated[
         bool | UnsetType, Meta(description="Encrypts new tables, and the redo, undo, binary and relay logs.")
+    ] = UNSET
+    overrides: Annotated[
+        tuple[MysqlOverride, ...] | UnsetType,
+        Meta(description="Options by host class. The last matching override wins."),
     ] = UNSET
 
     def get_server_options(self) -> dict[str, str]:
@@ -108,6 +118,9 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         tuple[str, ...] | UnsetType,
         Meta(description="The zones in which the primary should run. The default is every zone."),
     ] = UNSET
+    host_labels: Annotated[
+        dict[str, str] | UnsetType, Meta(description="The labels that the host of a new instance must have.")
+    ] = UNSET
     max_log_size: Annotated[
         int | UnsetType,
         Meta(description="The log that each instance keeps, apart from what another member needs."),
@@ -146,13 +159,18 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     @property
     def engine_settings(self) -> EngineSettings:
-        return self.sim if self.engine == "sim" else self.mysql
+        """The settings on a host that matches no override."""
+        return self.sim if self.engine == "sim" else replace(self.mysql, overrides=UNSET)
 
 
 class HostSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: Annotated[str, Meta(description="The agent's host:port.")]
     zone: str = "default"
     slots: int = 4
+    labels: Annotated[dict[str, str] | UnsetType, Meta(description="The host's class.")] = UNSET
+    memory: Annotated[
+        int | UnsetType, Meta(description="Placement reserves each instance's buffer pool against it.")
+    ] = UNSET
     disk_bandwidth: Annotated[int | UnsetType, Meta(description="Each way. By default it is learned.")] = (
         UNSET
     )

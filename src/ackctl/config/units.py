@@ -74,6 +74,14 @@ def format_size(size: float) -> str:
     return f"{size:.4g}TB"
 
 
+def format_binary_size(size: int) -> str:
+    """Format `size` exactly, in the largest binary unit that divides it."""
+    for exponent, unit in ((4, "TiB"), (3, "GiB"), (2, "MiB"), (1, "KiB")):
+        if size and size % 1024**exponent == 0:
+            return f"{size // 1024**exponent}{unit}"
+    return f"{size}B"
+
+
 def format_rate(rate: float) -> str:
     return f"{format_size(rate)}/s"
 

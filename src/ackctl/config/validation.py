@@ -7,8 +7,9 @@ from collections.abc import Iterator, Mapping
 import msgspec
 from msgspec import UNSET, Struct
 
+from ackctl.config.host_classes import is_option_uniform, list_class_settings
 from ackctl.config.mysql_options import validate_mysql_options, validate_stored_options
-from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec
+from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec, MysqlSettings
 from ackctl.config.times import parse_window
 
 CLUSTER_NAME_PATTERN = r"[a-z0-9]([a-z0-9_-]{0,38}[a-z0-9])?"
@@ -24,6 +25,7 @@ MAX_URL_LENGTH = 800
 MAX_SLOT_COUNT = 100_000
 MAX_LABEL_COUNT = 64
 MAX_ZONE_COUNT = 64
+MAX_OVERRIDE_COUNT = 16
 MAX_SPEC_SIZE = 32 * 1024
 """A record repeats the engine settings for each instance, and must fit into one store transaction."""
 _YEAR = 365 * 86400
@@ -94,6 +96,9 @@ def _find_host_problems(name: str, host: HostSpec) -> Iterator[str]:
     if not match or not 1 <= int(match[1]) <= 65535:
         yield f"address={host.address!r} is invalid; expected the agent's host:port, such as 'db-01:7400'"
     yield from _check_range("slots", host.slots, 1, MAX_SLOT_COUNT)
+    yield from _check_labels("labels", host.labels or {})
+    if host.memory is not UNSET:
+        yield from _check_range("memory", host.memory, 1024**2, _MAX_BYTES, "B")
     for key in ("disk_bandwidth", "link_bandwidth"):
         if (bandwidth := getattr(host, key)) is not UNSET:
             yield from _check_range(key, bandwidth, 1000**2, _MAX_BYTES, "B/s")
@@ -144,16 +149,41 @@ def _find_cluster_problems(name: str, spec: ClusterSpec, *, is_stored: bool = Fa
         "sim.long_transaction_duration", spec.sim.long_transaction_duration, 0, _YEAR, "s"
     )
     yield from _check_range("sim.log_retention", spec.sim.log_retention, 0, _MAX_BYTES, "B")
-    try:
-        (validate_stored_options if is_stored else validate_mysql_options)(spec.mysql.options)
-    except ValueError as error:
-        yield str(error)
-    if len(spec.labels) > MAX_LABEL_COUNT:
-        yield f"labels has {len(spec.labels)} entries; the maximum is {MAX_LABEL_COUNT}"
-    for key, value in spec.labels.items():
+    yield from _find_option_problems(spec.mysql, is_stored)
+    yield from _check_labels("labels", spec.labels)
+    yield from _check_labels("host_labels", spec.host_labels or {})
+
+
+def _find_option_problems(settings: MysqlSettings, is_stored: bool) -> Iterator[str]:
+    if len(overrides := settings.overrides or ()) > MAX_OVERRIDE_COUNT:
+        yield f"mysql.overrides has {len(overrides)} entries; the maximum is {MAX_OVERRIDE_COUNT}"
+        return
+    for index, override in enumerate(overrides):
+        key = f"mysql.overrides[{index}]"
+        if not override.host_labels:
+            yield f"{key}.host_labels is empty; name a label, or move its options to mysql.options"
+        yield from _check_labels(f"{key}.host_labels", override.host_labels)
+        for name in filter(is_option_uniform, override.options):
+            yield (
+                f"{key}.options.{name}={override.options[name]!r} cannot differ between the members of a "
+                "cluster; move it to mysql.options"
+            )
+    for key, class_settings in list_class_settings(settings):
+        try:
+            (validate_stored_options if is_stored else validate_mysql_options)(class_settings.options)
+        except ValueError as error:
+            yield str(error).replace("mysql.options", key, 1)
+            return
+
+
+def _check_labels(field: str, labels: Mapping[str, str]) -> Iterator[str]:
+    if len(labels) > MAX_LABEL_COUNT:
+        yield f"{field} has {len(labels)} entries; the maximum is {MAX_LABEL_COUNT}"
+    for key, value in labels.items():
         if not (re.fullmatch(_LABEL_PATTERN, key) and re.fullmatch(_LABEL_PATTERN, value)):
             yield (
-                f"label {key!r}={value!r} is invalid; a key or value has 1 to 63 letters, digits, "
+                f"{field.removesuffix('s')} {key!r}={value!r} is invalid; "
+                "a key or value has 1 to 63 letters, digits, "
                 "'.', '/', '-' or '_', and starts with a letter or digit"
             )
 

@@ -124,6 +124,8 @@ class AgentOutdated(Reason, frozen=True):
 class HostShortage(Reason, frozen=True, kw_only=True):
     outage: Reason | None = None
     """Why writes are refused meanwhile. Its remedy can restore them sooner than a new host."""
+    class_obstacle: str = ""
+    """How `host_labels` or `memory` excludes a host that has a free slot."""
 
     @property
     def next_action(self) -> str | None:
@@ -131,7 +133,8 @@ class HostShortage(Reason, frozen=True, kw_only=True):
         return f"{self.outage.next_action}; otherwise {action}" if self.outage else action
 
     def describe(self) -> str:
-        return f"{self.outage.describe()}; {super().describe()}" if self.outage else super().describe()
+        clauses = self.outage.describe() if self.outage else "", super().describe(), self.class_obstacle
+        return "; ".join(filter(None, clauses))
 
 
 class NoCapacity(HostShortage, frozen=True):
@@ -163,6 +166,12 @@ class HostUnavailable(Reason, frozen=True):
     action_template = "repeat `ackctl replace` with another host, or run `ackctl cancel {cluster}`"
     cluster: str
     host: str
+    class_obstacle: str = ""
+
+    def describe(self) -> str:
+        if self.class_obstacle:
+            return f"the requested host {self.host} is unsuitable: {self.class_obstacle}"
+        return super().describe()
 
 
 class RequestedHostFailed(HostUnavailable, frozen=True):

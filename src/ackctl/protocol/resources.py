@@ -22,11 +22,18 @@ class Resources(Protocol):
         """Return a reachable, uncordoned host with a free slot and room for a clone, or None.
 
         No instance of `record` that holds a slot is on that host. The choice spreads over zones the
-        instances that have no `replacement_cause`. The host can clone a donor of `engine_version`.
+        instances that have no `replacement_cause`. The host can clone a donor of `engine_version`, has the
+        `host_labels` of the spec, and has the memory for the buffer pool.
         """
 
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> DiskShortage | None:
         """Describe the best host if only disk space makes `choose_host` return None."""
+
+    def describe_class_obstacle(self, record: ClusterRecord, requested_host: str | None) -> str:
+        """Return how `host_labels` or `memory` excludes a host that has a free slot, or an empty string."""
+
+    def get_host_labels(self, host: str) -> dict[str, str] | None:
+        """Return None if `host` is not registered."""
 
     def find_reuse_obstacle(
         self, record: ClusterRecord, copy: InstanceRecord, engine_version: str

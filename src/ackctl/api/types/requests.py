@@ -113,8 +113,12 @@ class HostsRequest(Change, frozen=True, kw_only=True):
 
 
 class HostSelection(HostsRequest, frozen=True, kw_only=True):
-    hosts: Annotated[Names, Meta(description="Either `hosts` or `zones` is required.")] = ()
+    hosts: Annotated[Names, Meta(description="One of `hosts`, `zones` and `host_labels` is required.")] = ()
     zones: Annotated[Labels, Meta(description="Adds every host that is registered in these zones.")] = ()
+    host_labels: Annotated[
+        Labels,
+        Meta(description="`key=value` pairs that each host must have. Alone, they select among all hosts."),
+    ] = ()
     dry_run: bool = False
 
 

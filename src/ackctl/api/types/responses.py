@@ -344,6 +344,9 @@ class HostStatus(Struct, frozen=True, kw_only=True):
     zone: str
     slots: int
     used_slots: int
+    labels: dict[str, str] = {}
+    memory: int | None = None
+    reserved_memory: Annotated[int, Meta(description="The declared buffer pools of its instances.")] = 0
     clone_count: int
     is_cordoned: bool
     is_draining: bool

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from ackctl.api import types as api
+from ackctl.config.host_classes import list_class_settings
 from ackctl.config.mysql_options import (
     INVALID_TLS_FILES_PREFIX,
     OPTION_CHECK_PATH,
@@ -37,13 +38,14 @@ async def check_changed_options(
     for name, spec in request.clusters.items():
         record = cluster.record if (cluster := cache.get_existing_cluster(name)) else None
         previous, member_hosts = _find_running_settings(record, inventory.get_inventory(name))
-        options = spec.mysql.get_server_options()
-        if spec.engine == "mysql" and (
-            options.items() - previous.get_server_options().items() or _changes_tls_files(options, previous)
-        ):
-            checks.append(checker.find_problem(name, options, previous, member_hosts & hosts.keys()))
+        accepted_options = [settings.get_server_options() for _, settings in list_class_settings(previous)]
+        for key, settings in list_class_settings(spec.mysql) if spec.engine == "mysql" else ():
+            options = settings.get_server_options()
+            is_changed = all(options.items() - accepted.items() for accepted in accepted_options)
+            if is_changed or _changes_tls_files(options, previous):
+                checks.append(checker.find_problem(name, key, options, previous, member_hosts & hosts.keys()))
     if problems := [problem for problem in await asyncio.gather(*checks) if problem]:
-        raise ValidationError(*problems)
+        raise ValidationError(*dict.fromkeys(problems))
 
 
 def _changes_tls_files(options: dict[str, str], previous: MysqlSettings) -> bool:
@@ -79,10 +81,14 @@ class _OptionChecker:
         self._requests: dict[tuple[str, bytes], asyncio.Task[str]] = {}
 
     async def find_problem(
-        self, name: str, options: dict[str, str], previous: MysqlSettings, member_hosts: set[str]
+        self, name: str, key: str, options: dict[str, str], previous: MysqlSettings, member_hosts: set[str]
     ) -> str | None:
         """Every member's host that answers must accept the options. Without members, one host is enough."""
-        accepted_names = frozenset(map(normalize_option_name, previous.options))
+        accepted_names = frozenset(
+            normalize_option_name(option)
+            for _, item in list_class_settings(previous)
+            for option in item.options
+        )
         hosts = sorted(member_hosts) or itertools.islice(self._addresses, SAMPLE_HOST_COUNT)
         tls_cluster = name if member_hosts and _changes_tls_files(options, previous) else ""
         answers = await self._collect_answers(hosts, OptionCheck(options, accepted_names, tls_cluster))
@@ -97,13 +103,13 @@ class _OptionChecker:
             )
             if error.startswith(INVALID_TLS_FILES_PREFIX):
                 action = f"overwrite those files on every host, and run `ackctl rotate-passwords {name}`"
-            return f"{name}: mysqld on {host} rejects mysql.options: {error.rstrip('.')}; {action}"
+            return f"{name}: mysqld on {host} rejects {key}: {error.rstrip('.')}; {action}"
         if tls_cluster and (silent_hosts := ", ".join(sorted(member_hosts - answers.keys()))):
             return (
                 f"{name}: the agents on {silent_hosts} must check the TLS files; start them and apply again"
             )
         if member_hosts and not answers:
-            return f"{name}: no agent of its instances could check mysql.options; start one and apply again"
+            return f"{name}: no agent of its instances could check {key}; start one and apply again"
         return None
 
     async def _collect_answers(self, hosts: Iterable[str], check: OptionCheck) -> dict[str, str]:

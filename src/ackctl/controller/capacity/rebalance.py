@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from ackctl.config.host_classes import matches_labels
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.protocol.planner.rebalance import find_replica_move
 from ackctl.protocol.planner.sizing import would_restore_zone
@@ -39,6 +40,7 @@ def plan_rebalance(
             for replica in view.get_attachable_replicas()
             if not resources.is_cordoned(host := replica.placement.host)
             and host not in resources.unreachable_since
+            and matches_labels(record.spec.host_labels, resources.get_host_labels(host) or {})
             and (not record.spec.zones or replica.placement.zone in record.spec.zones)
         ]
         returned = [item for item in usable_replicas if moves_replicas and would_restore_zone(view, item)]

@@ -9,8 +9,16 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from ackctl.config.host_classes import (
+    BUFFER_POOL_OPTION,
+    compute_reserved_memory,
+    format_labels,
+    is_host_selected,
+    matches_labels,
+)
 from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import EngineName
+from ackctl.config.units import format_binary_size
 from ackctl.controller.capacity.bandwidths import compute_copy_limits
 from ackctl.controller.capacity.claims import (
     DONOR_SPACE_POOL,
@@ -26,6 +34,7 @@ from ackctl.controller.capacity.claims import (
 from ackctl.controller.capacity.commit_paths import CommitPathLedger
 from ackctl.controller.capacity.cpu import CpuLedger
 from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
+from ackctl.controller.capacity.memory import MemoryLedger, sum_reserved_memory
 from ackctl.controller.capacity.space import SpaceLedger
 from ackctl.controller.capacity.zones import rank_zones
 from ackctl.controller.retention_clock import RetentionClock
@@ -63,6 +72,7 @@ class FleetResources:
         self.cpu = CpuLedger()
         self.ledger = ClaimLedger()
         self.space = SpaceLedger()
+        self._memory = MemoryLedger()
         self._commit_paths = CommitPathLedger()
         self._clone_timings: dict[str, tuple[EngineName, CloneTiming]] = {}
         self.queue: list[QueuedClone] = []
@@ -82,6 +92,7 @@ class FleetResources:
         copy.capacities, copy.spare_core_counts = dict(self.capacities), dict(self.spare_core_counts)
         copy.unchecked_hosts = set(self.unchecked_hosts)
         copy.space = self.space.copy_ledger()
+        copy._memory = self._memory.copy_ledger()
         copy._commit_paths = self._commit_paths.copy_ledger()
         copy._clone_timings = dict(self._clone_timings)
         return copy
@@ -122,10 +133,11 @@ class FleetResources:
         return self.cpu.find_exhausted_host(clone.cluster, pools, self.ledger, admitted_counts)
 
     def _get_index_limit(self, pool: str) -> int:
-        """Where disk space is scarce, every controller claims the lowest free slot, so that they conflict."""
+        """Where disk space or memory is limited, all controllers claim the lowest free slot and conflict."""
         host = pool.removeprefix(SLOT_POOL)
         is_scarce = host != pool and self.space.is_scarce(host, self._count_free(pool))
-        return 1 if is_scarce else self.get_limit(pool)
+        has_memory_limit = host in self.hosts and self.hosts[host].spec.memory
+        return 1 if is_scarce or has_memory_limit else self.get_limit(pool)
 
     def choose_claims(self, record: ClusterRecord) -> frozenset[str]:
         held_claims = self.ledger.get_claims(record.name)
@@ -139,6 +151,7 @@ class FleetResources:
     def track_record(self, cluster: str, record: ClusterRecord | None) -> None:
         """Update what is derived from the record of `cluster`, which is None after its deletion."""
         self.space.set_record(cluster, record)
+        self._memory.set_record(cluster, record)
         self._commit_paths.set_record(cluster, record)
         if self._retention_clock:
             self._retention_clock.track_record(cluster, record)
@@ -283,7 +296,47 @@ class FleetResources:
             return "is draining" if host.is_draining else "is cordoned"
         if record.spec.zones and host.spec.zone not in record.spec.zones:
             return "is outside the cluster's zones"
+        if not matches_labels(record.spec.host_labels, host.spec.labels):
+            return "lacks the cluster's host_labels"
+        if not self._has_memory(record, name):
+            return "has too little memory for the buffer pool"
         return "has no free slot for this cluster"
+
+    def get_host_labels(self, host: str) -> dict[str, str] | None:
+        return (self.hosts[host].spec.labels or {}) if host in self.hosts else None
+
+    def get_reserved_memory(self, host: str, excluded_cluster: str = "") -> int:
+        """Include the instances that this controller's transactions in flight add to `host`."""
+        clusters = self._memory.list_clusters(host).union(
+            self.ledger.list_uncommitted_clusters(SLOT_POOL + host)
+        )
+        return sum_reserved_memory(self._memory.specs, clusters - {excluded_cluster}, self.hosts[host].spec)
+
+    def frees_memory(self, cluster: str, record: ClusterRecord | None) -> bool:
+        """Return whether `record` may reserve less on its hosts than the tracked record of `cluster`."""
+        spec = self._memory.specs.get(cluster)
+        return bool(spec and record and spec.mysql != record.spec.mysql)
+
+    def _has_memory(self, record: ClusterRecord, name: str) -> bool:
+        host = self.hosts[name].spec
+        return not host.memory or (
+            self.get_reserved_memory(name, record.name) + compute_reserved_memory(record.spec, host)
+            <= host.memory
+        )
+
+    def describe_class_obstacle(self, record: ClusterRecord, requested_host: str | None) -> str:
+        names = self._list_free_hosts(record, requested_host)
+        for name in sorted(names):
+            host = self.hosts[name].spec
+            if is_host_selected(record.spec, host) and not self._has_memory(record, name):
+                return (
+                    f"{BUFFER_POOL_OPTION}={format_binary_size(compute_reserved_memory(record.spec, host))} "
+                    f"does not fit on {name}, which has memory={format_binary_size(host.memory or 0)} with "
+                    f"{format_binary_size(self.get_reserved_memory(name, record.name))} reserved"
+                )
+        if any(not matches_labels(record.spec.host_labels, self.hosts[name].spec.labels) for name in names):
+            return f"the host must match host_labels={format_labels(record.spec.host_labels)}"
+        return ""
 
     def should_evict(self, instance: InstanceRecord) -> bool:
         return self.space.should_evict(instance)
@@ -297,19 +350,27 @@ class FleetResources:
         size += self.space.get_basis_size(record.name, host)
         return size if (room := self.space.get_log_volume_room(record, host)) is None else min(size, room)
 
-    def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
-        """Return the hosts that could receive an instance of `record` if they have room, the best first."""
+    def _list_free_hosts(self, record: ClusterRecord, requested_host: str | None) -> dict[str, float]:
+        """Return the hosts that have a slot for `record`, with the share of their slots that is used."""
         occupied_hosts = {item.placement.host for item in record.instances.values() if item.holds_slot}
-        uncommitted_counts, zones = self._count_uncommitted_claims(record), record.spec.zones
-        candidates = []
+        uncommitted_counts, loads = self._count_uncommitted_claims(record), {}
         for name in self.hosts.keys() & {requested_host} if requested_host else self.hosts:
             host = self.hosts[name]
             if host.is_cordoned or name in occupied_hosts or name in self.unreachable_since:
                 continue
             pool = SLOT_POOL + name
             load = (self.ledger.count_claims(pool) + uncommitted_counts.get(pool, 0)) / host.spec.slots
-            if load < 1 and (not zones or host.spec.zone in zones):
-                candidates.append((name, host.spec.zone, load))
+            if load < 1:
+                loads[name] = load
+        return loads
+
+    def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
+        """Return the hosts that could receive an instance of `record` if they have room, the best first."""
+        candidates = [
+            (name, self.hosts[name].spec.zone, load)
+            for name, load in self._list_free_hosts(record, requested_host).items()
+            if is_host_selected(record.spec, self.hosts[name].spec) and self._has_memory(record, name)
+        ]
         recipient_counts = self._count_recipients()
         zone_waves = self._count_zone_waves({zone for _, zone, _ in candidates}, recipient_counts)
         zone_ranks = rank_zones(record, zone_waves)
@@ -497,6 +558,8 @@ class RecordingResources:
         self.was_host_refused = False
         self.is_draining = resources.is_draining
         self.is_cordoned = resources.is_cordoned
+        self.get_host_labels = resources.get_host_labels
+        self.describe_class_obstacle = resources.describe_class_obstacle
         self.is_host_registered = resources.is_host_registered
         self.get_unchecked_hosts = resources.get_unchecked_hosts
         self.get_rebuild_hold = resources.get_rebuild_hold

@@ -4,7 +4,7 @@ import functools
 import hashlib
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 V1_FIELD_NAMES = frozenset(
     """
@@ -37,7 +37,8 @@ def _convert_to_v1(value: object) -> object:
     return ({config.tag_field: config.tag} if config.tag_field else {}) | {
         field.name: _convert_to_v1(getattr(value, field.name))
         for field in _get_fields(type(value))
-        if field.name in V1_FIELD_NAMES or getattr(value, field.name) != _get_default(field)
+        if (field.name in V1_FIELD_NAMES and field.default is not UNSET)
+        or getattr(value, field.name) != _get_default(field)
     }
 
 

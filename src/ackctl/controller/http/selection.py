@@ -1,4 +1,4 @@
-"""Selection of clusters by name, pattern and label, and of hosts by name and zone."""
+"""Selection of clusters by name, pattern and label, and of hosts by name, zone and label."""
 
 import difflib
 import fnmatch
@@ -25,15 +25,30 @@ def require_known_hosts(names: Collection[str], known_names: Collection[str]) ->
 
 
 def select_hosts(hosts: Mapping[str, StoredHost], selection: HostSelection) -> tuple[str, ...]:
-    """Return the named hosts, which may be unknown, and then the others in the named zones."""
-    if not (selection.hosts or selection.zones):
-        raise RequestError("invalid", "the request needs hosts or zones")
+    """Return the named hosts, which may be unknown, and then the others in the zones that have the labels."""
+    if not (selection.hosts or selection.zones or selection.host_labels):
+        raise RequestError("invalid", "the request needs hosts or zones, or host_labels")
     known_zones = {host.spec.zone for host in hosts.values()}
     for zone in selection.zones:
         if zone not in known_zones:
             raise create_not_found_error("zone", zone, known_zones)
-    names = (name for name, host in hosts.items() if host.spec.zone in selection.zones)
-    return (*selection.hosts, *sorted(set(names) - set(selection.hosts)))
+    names = {name for name, host in hosts.items() if host.spec.zone in selection.zones}
+    names = names | (hosts.keys() & selection.hosts) if selection.hosts or selection.zones else set(hosts)
+    for label in selection.host_labels:
+        key, value = _parse_label(label)
+        other_names = {name for name in names if (hosts[name].spec.labels or {}).get(key) != value}
+        if named_hosts := sorted(other_names.intersection(selection.hosts)):
+            raise RequestError("invalid", f"host {named_hosts[0]} lacks the label {label!r}")
+        if not (names := names - other_names):
+            raise RequestError("not_found", f"no selected host has the label {label!r}")
+    return (*selection.hosts, *sorted(names - set(selection.hosts)))
+
+
+def _parse_label(label: str) -> tuple[str, str]:
+    key, separator, value = label.partition("=")
+    if not separator:
+        raise RequestError("invalid", f"label={label!r} is invalid; expected key=value")
+    return key, value
 
 
 def select_clusters(
@@ -52,9 +67,7 @@ def select_clusters(
             raise create_not_found_error("cluster", pattern, clusters)
         names.update(matches)
     for label in labels:
-        key, separator, value = label.partition("=")
-        if not separator:
-            raise RequestError("invalid", f"label={label!r} is invalid; expected key=value")
+        key, value = _parse_label(label)
         names = {name for name in names if clusters[name].record.spec.labels.get(key) == value}
         if not names:
             raise RequestError("not_found", f"no selected cluster has the label {label!r}")

@@ -105,6 +105,10 @@ class Supervisor:
 
     def _handle_cluster_change(self, name: str) -> None:
         cluster = self._cache.clusters.values.get(name)
+        # A smaller buffer pool frees memory for the clusters that wait for a host.
+        if self.resources.frees_memory(name, cluster.record if cluster else None):
+            self._has_free_slot = True
+            self._has_resource_change.set()
         self.resources.track_record(name, cluster.record if cluster else None)
         freed_pools = self.resources.ledger.set_claims(name, cluster.claims if cluster else frozenset())
         self._has_free_slot |= any(pool.startswith(SLOT_POOL) for pool in freed_pools)

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from ackctl.config.fleet_file import Fleet
 from ackctl.config.spec import MAX_REPLICA_COUNT, HostSpec
@@ -57,6 +57,8 @@ class Node(Struct, frozen=True, kw_only=True):
     """The extra ports are those of an agent's instances, or an etcd member's peer listener."""
     zone: str = ""
     slots: int = 0
+    labels: dict[str, str] | UnsetType = UNSET
+    memory: int | UnsetType = UNSET
 
     @property
     def address(self) -> str:
@@ -106,7 +108,9 @@ class Layout(Struct, kw_only=True):
 
     def get_host_specs(self) -> dict[str, HostSpec]:
         return {
-            node.name: HostSpec(address=node.address, zone=node.zone, slots=node.slots)
+            node.name: HostSpec(
+                address=node.address, zone=node.zone, slots=node.slots, labels=node.labels, memory=node.memory
+            )
             for node in self.get_nodes("agent")
         }
 
@@ -130,6 +134,8 @@ class Layout(Struct, kw_only=True):
             extra_port_count=extra_port_count,
             zone=spec.zone if spec else "",
             slots=spec.slots if spec else 0,
+            labels=spec.labels if spec else UNSET,
+            memory=spec.memory if spec else UNSET,
         )
         return self.nodes[name]
 

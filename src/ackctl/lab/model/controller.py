@@ -60,6 +60,12 @@ class ModelResources:
     def find_disk_shortage(self, record: ClusterRecord, requested_host: str | None) -> None:
         return None
 
+    def describe_class_obstacle(self, record: ClusterRecord, requested_host: str | None) -> str:
+        return ""
+
+    def get_host_labels(self, host: str) -> dict[str, str]:
+        return {}
+
     def find_reuse_obstacle(
         self, record: ClusterRecord, copy: InstanceRecord, engine_version: str
     ) -> str | None:

@@ -320,7 +320,7 @@ def iterate_decisions(view: ClusterView, resources: Resources, *, is_restricted:
         return
     yield from tracking.plan_tracking(view)
     yield from unsynced.plan_durability(view)
-    yield from settings.plan_engine_settings(view)
+    yield from settings.plan_engine_settings(view, resources)
     yield from settings.plan_key_rotation(view)
     yield from rotation.plan_fenced_secrets(view)
     if primary is None:

@@ -2,20 +2,29 @@
 
 from collections.abc import Iterable
 
+from msgspec import UNSET
+
+from ackctl.config.host_classes import resolve_engine_settings
 from ackctl.protocol.eligibility import find_setting_differences, is_withheld_from_clients
 from ackctl.protocol.planner.decisions import Decision, Decisions
 from ackctl.protocol.reasons import AwaitingConfirmation, Blocked, SettingsDiffer, Wait
 from ackctl.protocol.record import InstanceRecord
+from ackctl.protocol.resources import Resources
 from ackctl.protocol.steps import RequestBarrier, SetKeyRotation, UpdateEngineSettings
 from ackctl.protocol.view import ClusterView
 
 
-def plan_engine_settings(view: ClusterView) -> Decisions:
+def plan_engine_settings(view: ClusterView, resources: Resources) -> Decisions:
     """This needs no primary, because the previous settings may be why no instance starts."""
     for instance in view.instances:
         configuration, spec = instance.configuration, view.record.spec
-        if (configuration.engine_settings, configuration.backup) != (spec.engine_settings, spec.backup):
-            yield UpdateEngineSettings(instance.name)
+        labels = resources.get_host_labels(instance.placement.host)
+        if labels is None and spec.mysql.overrides:
+            # The class of an unregistered host is unknown, so its instance keeps its options.
+            continue
+        settings = resolve_engine_settings(spec, labels or UNSET)
+        if (configuration.engine_settings, configuration.backup) != (settings, spec.backup):
+            yield UpdateEngineSettings(instance.name, labels or UNSET)
 
 
 def plan_key_rotation(view: ClusterView) -> Decisions:

@@ -1,5 +1,8 @@
 """Decide which instances need a replacement, and add instances until the declared size is reached."""
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from ackctl.config.spec import ClusterSpec
 from ackctl.config.units import format_size
 from ackctl.protocol.eligibility import has_transient_defect
@@ -15,6 +18,7 @@ from ackctl.protocol.planner.donors import get_requested_donor
 from ackctl.protocol.planner.reuse import plan_fallback, plan_reuse
 from ackctl.protocol.reasons import (
     Blocked,
+    HostShortage,
     HostUnavailable,
     NoCapacity,
     NoCompatibleHost,
@@ -198,7 +202,10 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
     elif placement := resources.choose_host(record, host, engine_version):
         causes = {instance.replacement_cause for instance in view.instances if instance.replacement_cause}
         yield AddInstance(
-            f"{record.name}-{record.last_instance_number + 1}", placement, not causes <= VOLUNTARY_CAUSES
+            f"{record.name}-{record.last_instance_number + 1}",
+            placement,
+            not causes <= VOLUNTARY_CAUSES,
+            resources.get_host_labels(placement.host) or UNSET,
         )
     elif shortage := resources.find_disk_shortage(record, host):
         # A blocked cluster deletes nothing, so it would never free the space that it waits for.
@@ -208,6 +215,8 @@ def _plan_addition(view: ClusterView, resources: Resources, host: str | None, ob
     elif not _is_slot_pending(view):
         if other := resources.choose_host(record, host):
             obstacle = NoCompatibleHost(other.host, resources.get_mysqld_version(other.host), engine_version)
+        elif isinstance(obstacle, HostShortage | HostUnavailable):
+            obstacle = replace(obstacle, class_obstacle=resources.describe_class_obstacle(record, host))
         yield Blocked(obstacle)
 
 

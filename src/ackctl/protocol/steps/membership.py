@@ -2,9 +2,10 @@
 
 from typing import ClassVar
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import asdict, replace
 
+from ackctl.config.host_classes import resolve_engine_settings
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import Bootstrap, CloneOrder, Configuration, Lifecycle, derive_id
 from ackctl.protocol.defects import Defect, DefectKind
@@ -29,6 +30,7 @@ class AddInstance(Step, frozen=True):
     instance: str
     placement: Placement
     is_repair: bool = False
+    host_labels: dict[str, str] | UnsetType = UNSET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         record = record_updates.issue_version(record)
@@ -37,7 +39,7 @@ class AddInstance(Step, frozen=True):
             instance=self.instance,
             instance_id=derive_id(record.cluster_secret, f"{self.placement.host}/{tuple(record.version)}"),
             version=record.version,
-            engine_settings=record.spec.engine_settings,
+            engine_settings=resolve_engine_settings(record.spec, self.host_labels),
             backup=record.spec.backup,
             account_secrets=record.account_secrets,
             cluster_secret=record.cluster_secret,

@@ -2,9 +2,10 @@
 
 from typing import ClassVar
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from ackctl.config.host_classes import resolve_engine_settings
 from ackctl.protocol import record_updates
 from ackctl.protocol.configuration import FENCED_ROLE, PrimaryRole, ReplicaRole
 from ackctl.protocol.defects import Defect, DefectKind
@@ -284,10 +285,12 @@ class UpdateEngineSettings(Step, frozen=True):
     is_reported: ClassVar[bool] = False
 
     instance: str
+    host_labels: dict[str, str] | UnsetType = UNSET
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
+        settings = resolve_engine_settings(record.spec, self.host_labels)
         return record_updates.configure_instance(
-            record, self.instance, engine_settings=record.spec.engine_settings, backup=record.spec.backup
+            record, self.instance, engine_settings=settings, backup=record.spec.backup
         )
 
     def describe(self) -> str:

@@ -19,6 +19,7 @@ from ackctl.controller.http.commands.common import (
     find_instances,
     format_assignments,
 )
+from ackctl.controller.http.commands.host_classes import validate_host_classes
 from ackctl.controller.http.commands.host_confirmation import create_host
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.state.cache import StoreCache
@@ -96,6 +97,7 @@ def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
         raise ValidationError(
             f"expected_generations names {sorted(unknown_names)}, which are not in clusters"
         )
+    validate_host_classes(cache, request)
 
 
 def _create_edits(

@@ -15,6 +15,7 @@ from ackctl.config.units import format_size
 from ackctl.config.validation import ValidationError, check_backup_url, validate_cluster
 from ackctl.controller.agents.client import INVENTORY_TIMEOUT
 from ackctl.controller.http.commands.common import CommandContext, create_cluster_edits, create_command_event
+from ackctl.controller.http.commands.host_classes import adapt_restored_spec
 from ackctl.controller.http.errors import RequestError
 from ackctl.controller.http.idempotency import Edit
 from ackctl.controller.http.selection import create_not_found_error
@@ -68,7 +69,9 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
         manifest, plan, archived_until = await plan_restore(repository, request.to_time, request.before_gtid)
     except BackupError as error:
         raise RequestError("invalid", f"cannot restore {request.source}: {error}") from error
-    validate_cluster(name, manifest.spec)
+    spec, warnings = adapt_restored_spec(cache, manifest.spec, request.source)
+    context.warnings.extend(f"{name}: {warning}" for warning in warnings)
+    validate_cluster(name, spec)
     order = RestoreOrder(
         url=repository.store.url,
         cluster=repository.cluster_name,
@@ -97,7 +100,7 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
     def declare_cluster() -> tuple[StoredCluster, NewEvent]:
         stored, found = cache.clusters.values.get(name), inventory.get_inventory(name)
         record = declare_new_cluster(
-            name, manifest.spec, secrets.token_hex(32), found, stored.record if stored else None
+            name, spec, secrets.token_hex(32), found, stored.record if stored else None
         )
         if cache.get_existing_cluster(name) or isinstance(record.mode, Recovering):
             raise CommandError(

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from ackctl.config.mysql_visible_settings import BASELINE_VALUES, VARIABLES_BY_OPTION
 from ackctl.engines.interface import InstanceContext
 from ackctl.engines.mysql.configuration import files
 from ackctl.engines.mysql.configuration.script_variables import select_script_options
@@ -16,54 +17,6 @@ from ackctl.protocol.observation import SettingsReport
 
 REFRESH_INTERVAL = 2.0
 
-BASELINE_VALUES = {
-    "activate_all_roles_on_login": "OFF",
-    "auto_increment_increment": "1",
-    "autocommit": "ON",
-    "binlog_row_image": "FULL",
-    "binlog_row_metadata": "MINIMAL",
-    "block_encryption_mode": "aes-128-ecb",
-    "character_set_server": "utf8mb4",
-    "collation_server": "utf8mb4_0900_ai_ci",
-    "completion_type": "NO_CHAIN",
-    "default_collation_for_utf8mb4": "utf8mb4_0900_ai_ci",
-    "default_storage_engine": "InnoDB",
-    "default_week_format": "0",
-    "div_precision_increment": "4",
-    "explicit_defaults_for_timestamp": "ON",
-    "foreign_key_checks": "ON",
-    "group_concat_max_len": "1024",
-    "init_connect": "",
-    "innodb_ft_min_token_size": "3",
-    "innodb_rollback_on_timeout": "OFF",
-    "innodb_strict_mode": "ON",
-    "lc_time_names": "en_US",
-    "local_infile": "OFF",
-    "log_bin_trust_function_creators": "OFF",
-    "lower_case_table_names": "0",
-    "mandatory_roles": "",
-    "max_allowed_packet": "67108864",
-    "mysql_native_password": "OFF",
-    "require_secure_transport": "OFF",
-    "sql_auto_is_null": "OFF",
-    "sql_generate_invisible_primary_key": "OFF",
-    "sql_mode": "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
-    "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
-    "sql_require_primary_key": "OFF",
-    "sql_safe_updates": "OFF",
-    "sql_select_limit": str(2**64 - 1),
-    "time_zone": "UTC",
-    "transaction_isolation": "REPEATABLE-READ",
-    "transaction_read_only": "OFF",
-    "unique_checks": "ON",
-}
-"""The settings that change what applications see. A report omits these values, which are MySQL's defaults."""
-
-_VARIABLES_BY_OPTION = {
-    "ansi": ("sql_mode", "transaction_isolation"),
-    "character_set_server": ("character_set_server", "collation_server"),
-    "default_time_zone": ("time_zone",),
-}
 NATIVE_PASSWORD_QUERY = """
     SELECT 'mysql_native_password' AS name, IF(COUNT(*), 'ON', 'OFF') AS value FROM information_schema.plugins
         WHERE plugin_name = 'mysql_native_password' AND plugin_status = 'ACTIVE'
@@ -77,7 +30,7 @@ _VARIABLE_QUERY = f"""
 
 def _list_variables(option: str) -> tuple[str, ...]:
     name = option.removeprefix("loose_")
-    return _VARIABLES_BY_OPTION.get(name, (name,))
+    return VARIABLES_BY_OPTION.get(name, (name,))
 
 
 def select_visible_values(variables: Mapping[str, str]) -> dict[str, str]:
