@@ -43,6 +43,18 @@ The first version deleted a removed copy without regard to the archive. With `re
 
 It replayed 3,200 and 6,800 transactions/s in two runs on overloaded cores. Batches would be faster, but a restore is the last resort, and gets MySQL's own applier.
 
+## The end of the archive at a deletion
+
+A deletion under load left 44 to 50 acknowledged rows out of the archive: the evidence of acks needs two statuses behind an open gate, and nothing waited for the upload.
+
+| Option | Result |
+|---|---|
+| Make the primary read-only, wait for the archive, and then stop | A new phase of the deletion, which needs a healthy cluster and delays the stop. Not built. |
+| Archive all that the stopped primary has logged | It includes waiting commits that the demotion has released. Rejected. |
+| **Store the applied set between the gate's closure and the end of semi-sync** | The stop is not delayed, and the upload survives a restart of the agent. A primary that is down or hung leaves no such set, so the deletion blocks. |
+
+The first version never reported the completion, because a change of a statistic waits for the next observation, and a stopped instance has none.
+
 ## Wrong guesses
 
 - The replay first changed `server_id`, because the first instances of both clusters have the same. A test that expected skipped events got its rows: `replicate_same_server_id` is always on.

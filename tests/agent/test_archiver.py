@@ -8,6 +8,7 @@ import pytest
 from msgspec import UNSET
 
 from ackctl.agent.archive import archiver, maintenance
+from ackctl.agent.supervision import supervisor
 from ackctl.backup.access import BackupAccess
 from ackctl.backup.catalog import load_catalog
 from ackctl.backup.errors import StorageError
@@ -16,6 +17,7 @@ from ackctl.backup.segments import read_segment
 from ackctl.config.spec import BackupSpec
 from ackctl.protocol.configuration import (
     FENCED_ROLE,
+    Disposition,
     Lifecycle,
     Manifest,
     ManifestMember,
@@ -227,3 +229,23 @@ async def test_retention_continues_while_the_storage_is_full(cluster, monkeypatc
     monkeypatch.setattr(maintenance, "apply_retention", apply_retention := mock.AsyncMock(return_value=False))
     # The first call can belong to a pass that began before the error.
     await cluster.wait_for_archive(PRIMARY, lambda _: apply_retention.call_count >= 2)
+
+
+async def test_a_deletion_archives_the_last_acknowledged_commit_and_no_waiting_one(cluster, monkeypatch):
+    monkeypatch.setattr(archiver, "SEGMENT_INTERVAL", 3600.0)
+    monkeypatch.setattr(supervisor, "UNRESPONSIVE_TIMEOUT", WAIT_TIMEOUT)
+    engine = cluster.host.instances[PRIMARY].engine
+    assert await cluster.write_key() == "OK"
+    acknowledged_set = (await engine.read_status()).applied_set
+    write = await cluster.start_waiting_write()
+    await cluster.confirm_role(REPLICA, FENCED_ROLE)
+    status = await engine.read_status()
+    waiting_set = status.held_set - status.applied_set
+    assert waiting_set
+
+    await cluster.send_configuration(PRIMARY, role=FENCED_ROLE, disposition=Disposition.DELETION)
+
+    observation = await cluster.wait_until(PRIMARY, lambda seen: seen.archive and seen.archive.is_complete)
+    assert await write != "OK"
+    assert acknowledged_set <= observation.archive.archived_set
+    assert not waiting_set & observation.archive.archived_set

@@ -123,3 +123,14 @@ def test_an_invalid_key_file_is_refused(tmp_path, content):
     (tmp_path / "key").write_bytes(content)
     with pytest.raises(KeyFileError, match="64 hexadecimal digits"):
         load_key_file(tmp_path / "key")
+
+
+def test_a_repeated_activation_keeps_the_added_key_active(tmp_path):
+    create_key_file(path := tmp_path / "backup.key")
+    for _ in range(2):
+        add_key(path)
+        *_, added_id = load_key_file(path).keys_by_id
+        activate_key(path)
+        content = path.read_bytes()
+        activate_key(path)
+        assert (load_key_file(path).active_id, path.read_bytes()) == (added_id, content)

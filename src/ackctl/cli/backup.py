@@ -73,4 +73,4 @@ def _add_key_command(name: str, change_file: Callable[[Path], None], description
 
 _add_key_command("create", keys.create_key_file, "Create a key file. Without it, no backup can be restored.")
 _add_key_command("add", keys.add_key, "Begin a rotation: add a key that only decrypts.")
-_add_key_command("activate", keys.activate_key, "End a rotation: encrypt new objects with the last key.")
+_add_key_command("activate", keys.activate_key, "End a rotation: encrypt new objects with the added key.")

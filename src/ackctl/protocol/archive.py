@@ -12,6 +12,7 @@ from msgspec import Struct
 from ackctl.protocol.backup import BackupManifest
 from ackctl.protocol.configuration import Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
+from ackctl.protocol.log.tail import SemiSyncPeriod
 from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.protocol.node.guarantee import AckGuarantee, find_guarantee_violation
 
@@ -50,6 +51,26 @@ def advance_ack_evidence(
     period = status.incarnation, guarantee
     confirmed = evidence.candidate if evidence.period == period else evidence.confirmed
     return AckEvidence(confirmed, AcknowledgedSet(status.applied_set, time, version), period)
+
+
+class FinalPosition(Struct, frozen=True):
+    """The end of the log of a primary that a deletion has stopped. No later commit had a success."""
+
+    acknowledged: AcknowledgedSet
+    purged_set: GtidSet
+
+
+def is_applied_set_acknowledged(
+    period: SemiSyncPeriod | None, guarantee: AckGuarantee | None, status: EngineStatus, later: EngineStatus
+) -> bool:
+    """The ack of one commit in `period` covers the earlier log. `later` shows that semi-sync stayed on."""
+    return (
+        period is not None
+        and guarantee is not None
+        and (period.incarnation, period.fallback_count) == (later.incarnation, later.fallback_count)
+        and not any(find_guarantee_violation(guarantee, item) for item in (status, later))
+        and bool(period.select_acknowledged(status.applied_set))
+    )
 
 
 class Segment(Struct, frozen=True, kw_only=True):

@@ -16,4 +16,6 @@ class ArchiveStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     needs_backup: bool = False
     """No backup lies after the archive's last gap."""
     last_backup_id: str | None = None
+    is_complete: bool | None = None
+    """Whether it has every acknowledged transaction. None until a deletion or release fixes their end."""
     error: str | None = None

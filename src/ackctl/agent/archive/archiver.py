@@ -1,4 +1,4 @@
-"""Appends a primary's acknowledged transactions to the log archive. Nothing in the cluster waits for it."""
+"""Appends a primary's acknowledged transactions to the log archive. Only a decommission waits for it."""
 
 import asyncio
 import math
@@ -6,7 +6,7 @@ import time
 
 from msgspec.structs import replace
 
-from ackctl.agent.archive.log_sources import LogSources
+from ackctl.agent.archive.log_sources import LogSources, get_log_position
 from ackctl.agent.archive.maintenance import ArchiveMaintenance
 from ackctl.agent.instance.instance import Instance, describe_error
 from ackctl.agent.timing import Backoff
@@ -14,10 +14,11 @@ from ackctl.backup.errors import InvalidObjectError, ObjectExistsError, UnknownK
 from ackctl.backup.repository import Repository
 from ackctl.backup.segments import SegmentUpload, find_last_number, read_segment
 from ackctl.config.spec import MysqlSettings
+from ackctl.engines.interface import get_wall_time
 from ackctl.engines.transaction_log import MissingLogError
 from ackctl.protocol.archive import AcknowledgedSet, ArchiveStep, Segment, decide_archive_step
 from ackctl.protocol.archive_status import ArchiveStatus
-from ackctl.protocol.configuration import PrimaryRole
+from ackctl.protocol.configuration import Disposition, PrimaryRole
 from ackctl.protocol.gtid import GtidSet
 
 SEGMENT_INTERVAL = 5.0
@@ -43,7 +44,9 @@ async def archive_log_forever(instance: Instance) -> None:
             if archiver and archiver.url != url:
                 archiver.close()
                 archiver = None
-            if url and (acknowledged := instance.ack_evidence.confirmed):
+            position = instance.state_file.current.final_position
+            acknowledged = position.acknowledged if position else instance.ack_evidence.confirmed
+            if url and acknowledged:
                 archiver = archiver or Archiver(instance, url)
                 await archiver.run_round(acknowledged)
     finally:
@@ -64,6 +67,9 @@ class Archiver:
         """False after any failure, because another primary or a lost reply can have added a segment."""
         self._interruption: tuple[float, AcknowledgedSet] | None = None
         """Since when the run cannot be continued, and where the next one would begin."""
+        self._release_seen_at: float | None = None
+        self._release_set: GtidSet | None = None
+        """It has every transaction that was acknowledged before the pending release was ordered."""
         self._error: str | None = None
         self._backoff = Backoff(POLL_INTERVAL, MAX_RETRY_DELAY)
 
@@ -79,6 +85,7 @@ class Archiver:
         """A demoted primary finishes its own transactions without the usual delay."""
         if not self._is_primary:
             self._interruption = None
+        self._track_release(acknowledged)
         due_at = max(self._backoff.retry_at, self._written_at + SEGMENT_INTERVAL * self._is_primary)
         if time.monotonic() >= due_at:
             try:
@@ -97,6 +104,14 @@ class Archiver:
         self._start_maintenance()
         self._publish_status()
 
+    def _track_release(self, acknowledged: AcknowledgedSet) -> None:
+        if self._instance.configuration.disposition is not Disposition.RELEASE:
+            self._release_seen_at = self._release_set = None
+        elif self._release_seen_at is None:
+            self._release_seen_at = get_wall_time()
+        elif self._release_set is None and acknowledged.time > self._release_seen_at:
+            self._release_set = acknowledged.gtid_set
+
     def _start_maintenance(self) -> None:
         if self._is_primary and self._repository and self._last and self._is_last_current:
             self._maintenance.start_pass_if_due(self._repository, self._last)
@@ -107,7 +122,13 @@ class Archiver:
             status = self._maintenance.get_status(last)
             status = replace(status, archived_set=last.end_set, archived_until=last.end_time or None)
         status = replace(status, error=self._error or status.error)
-        self._instance.archive_status = status if self._is_primary else None
+        instance, position = self._instance, self._instance.state_file.current.final_position
+        final_set = position.acknowledged.gtid_set if position else self._release_set
+        if final_set is not None:
+            status = replace(status, is_complete=last is not None and final_set <= last.end_set)
+        if position and status != instance.archive_status:
+            instance.wake_up()  # A stopped instance publishes no periodic observation.
+        instance.archive_status = status if position or self._is_primary else None
 
     async def _open_repository(self) -> Repository:
         if self._repository is None or time.monotonic() >= self._opened_at + REPOSITORY_LIFETIME:
@@ -146,10 +167,9 @@ class Archiver:
             await self._handle_interruption(repository, number, acknowledged, error)
 
     async def _create_archive(self, repository: Repository, acknowledged: AcknowledgedSet) -> None:
-        observation = self._instance.last_running_observation
-        assert observation is not None
+        _, purged_set = get_log_position(self._instance)
         recent_set = await asyncio.to_thread(self._instance.engine.get_transaction_log().read_recent_set)
-        start_set = (recent_set | observation.purged_set) & acknowledged.gtid_set
+        start_set = (recent_set | purged_set) & acknowledged.gtid_set
         await self._begin_run(repository, 0, AcknowledgedSet(start_set, 0.0, acknowledged.version))
 
     async def _begin_run(self, repository: Repository, number: int, start: AcknowledgedSet) -> None:

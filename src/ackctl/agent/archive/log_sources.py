@@ -21,14 +21,21 @@ class ChunkRequest(msgspec.Struct, frozen=True):
     cursor: LogCursor | None
 
 
+def get_log_position(instance: Instance) -> tuple[GtidSet, GtidSet]:
+    """Return the applied and the purged set. A stopped copy still has the log of its last run."""
+    if position := instance.state_file.current.final_position:
+        return position.acknowledged.gtid_set, position.purged_set
+    if (observation := instance.last_running_observation) is None:
+        raise MissingLogError("its agent has not seen it run")
+    return observation.applied_set, observation.purged_set
+
+
 async def _read_own_chunk(instance: Instance, needed_set: GtidSet, cursor: LogCursor | None) -> LogChunk:
-    """A stopped copy still has the log of its last run."""
     if not (cursor and cursor.pending_size):
-        if (observation := instance.last_running_observation) is None:
-            raise MissingLogError("its agent has not seen it run")
-        readable_set = get_readable_set(needed_set, observation.applied_set, observation.purged_set)
+        applied_set, purged_set = get_log_position(instance)
+        readable_set = get_readable_set(needed_set, applied_set, purged_set)
         if not readable_set:
-            raise MissingLogError(f"the log lacks {needed_set & observation.purged_set or needed_set}")
+            raise MissingLogError(f"the log lacks {needed_set & purged_set or needed_set}")
         needed_set = readable_set
     try:
         return await asyncio.to_thread(instance.engine.get_transaction_log().read_chunk, needed_set, cursor)

@@ -11,6 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, field
 
 from ackctl.agent.instance.fingerprint import DirectoryFingerprint
 from ackctl.agent.shielding import shield_operation
+from ackctl.protocol.archive import FinalPosition
 from ackctl.protocol.configuration import INITIAL_VERSION, Configuration, Lifecycle, Version
 from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 from ackctl.protocol.instance.provisioning import ProvisioningState
@@ -68,6 +69,8 @@ class StoredState(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     exported_set: GtidSet = EMPTY_GTID_SET
     lost_set: GtidSet = EMPTY_GTID_SET
     final_read: FinalRead | UnsetType = UNSET
+    final_position: FinalPosition | UnsetType = UNSET
+    """Set from the stop for a deletion until a process is supervised again."""
     is_hold_ended: bool | UnsetType = UNSET
     exposure: Exposure | None = None
     notices: tuple[Notice, ...] = ()

@@ -73,10 +73,23 @@ class Restore:
             while not await self._try_to_complete_data():
                 await instance.stop_process()
         except (InvalidObjectError, ObjectNotFoundError) as error:
-            return f"{UNUSABLE_BACKUP_PREFIX}{error}"
+            return f"{UNUSABLE_BACKUP_PREFIX}{await self._explain_expiry()}{error}"
         except (BackupError, *OPERATION_ERRORS) as error:
             return describe_error(error)
         return None
+
+    async def _explain_expiry(self) -> str:
+        """Retention deletes the manifest before the backup's chunks and segments."""
+        try:
+            await read_manifest(await asyncio.to_thread(self._task.open_repository), self._task.backup_id)
+        except ObjectNotFoundError:
+            return (
+                f"it was deleted during the restore, as backup.retention of {self._order.cluster} does; "
+                "raise that setting, and restore a time that `ackctl backups` still lists: "
+            )
+        except BackupError:
+            pass  # The caller reports the original error.
+        return ""
 
     def _publish_activity(self, detail: str, blocker: str | None = None) -> None:
         state = ActivityState.BLOCKED if blocker else ActivityState.PROGRESSING

@@ -8,6 +8,11 @@ from collections.abc import Callable
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ackctl.agent.archive.final_position import (
+    clear_final_position,
+    record_final_position,
+    restore_archive_status,
+)
 from ackctl.agent.instance.fingerprint import create_fingerprint, find_fingerprint_mismatch
 from ackctl.agent.instance.instance import OPERATION_ERRORS, OPERATION_TIMEOUT, Instance, describe_error
 from ackctl.agent.primary.gate_closure import close_gate
@@ -221,6 +226,7 @@ class Supervisor:
     async def _monitor_process(self) -> None:
         instance, started_at = self._instance, time.monotonic()
         instance.record_process()
+        clear_final_position(instance)
         tasks = [
             asyncio.create_task(IncarnationMonitor(instance).run()),
             asyncio.create_task(instance.engine.wait_for_exit()),
@@ -294,12 +300,14 @@ class Supervisor:
             await instance.state_file.save(configuration=tombstone, port=0, fingerprint=None)
         else:
             await instance.state_file.reserve_space()
+        restore_archive_status(instance)
         fingerprint, violation = (
             instance.state_file.current.fingerprint,
             await self._find_fingerprint_mismatch(),
         )
         instance.publish_observation(
             state,
+            is_urgent=bool(instance.archive_status),
             confirmed_version=configuration.version,
             held_set=held_set,
             applied_set=fingerprint.applied_set if fingerprint else EMPTY_GTID_SET,
@@ -318,6 +326,8 @@ class Supervisor:
             async with asyncio.timeout(UNRESPONSIVE_TIMEOUT):
                 status = await close_gate(instance)
             track_commits(instance, status)
+            async with asyncio.timeout(OPERATION_TIMEOUT):
+                await record_final_position(instance, status)
             # No report has this status, so `read_final_status` must read the copy if it is deposed later.
             instance.state_file.interrupt_semi_sync_period()
             async with asyncio.timeout(OPERATION_TIMEOUT):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ackctl.controller.capacity.resources import FleetResources
 from ackctl.controller.monitoring.comparisons import estimate_comparison
 from ackctl.protocol import reuse
+from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.basis import has_basis
 from ackctl.protocol.configuration import (
     ChainMember,
@@ -109,6 +110,8 @@ class ModeledAgents:
         )
         if configuration.is_final or (instance.is_removed and configuration.errant_set):
             return replace(observation, confirmed_version=configuration.version)
+        if configuration.disposition:
+            observation = replace(observation, archive=ArchiveStatus(is_complete=True))
         if configuration.disposition is Disposition.DELETION:
             return replace(observation, state=InstanceState.STOPPED)
         if configuration.lifecycle is Lifecycle.STOPPED and self._is_reusable(instance.name, now):

@@ -14,6 +14,7 @@ from ackctl.protocol.lifecycle_reasons import (
     ReleasePending,
 )
 from ackctl.protocol.observation import InstanceState
+from ackctl.protocol.planner.archive import check_archive_for_deletion, check_archive_for_release
 from ackctl.protocol.planner.decisions import Decisions, check_lag
 from ackctl.protocol.planner.lag import is_draining
 from ackctl.protocol.planner.preparation import explain_hold
@@ -78,6 +79,9 @@ def _plan_retention(view: ClusterView, decommission: Decommission, resources: Re
         return
     if unconfirmed_names := view.get_unconfirmed_stops():
         yield _explain_unconfirmed(view, unconfirmed_names)
+        return
+    if outcome := check_archive_for_deletion(view):
+        yield outcome
         return
     deadline = get_retention_deadline(record, decommission.stopped_at, view.now, resources)
     if record.is_paused:
@@ -157,6 +161,7 @@ def plan_release(view: ClusterView, resources: Resources) -> Decisions:
     if disposition:
         yield (
             plan_reconnection(view, view.replicas)
+            or check_archive_for_release(view)
             or check_lag(view, view.replicas, len(view.replicas), record.spec.max_replica_lag)
             or ReleaseCluster()
         )
