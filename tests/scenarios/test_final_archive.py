@@ -3,6 +3,7 @@
 import json
 import time
 
+from ackctl.backup.keys import create_key_file
 from tests.scenarios.test_point_in_time import Ledger, get_engine_settings, wait_for_archive
 from tests.support.backups import TIMEOUT, hash_rows, write_rows
 from tests.support.fleet_files import format_fleet_file
@@ -60,21 +61,22 @@ def test_deletion_under_load_archives_every_acknowledged_row(start_scenario, eng
         assert ledger.read_rows("copy") - ledger.unknown == ledger.acknowledged
 
 
-def test_deletion_keeps_the_data_until_the_storage_returns(start_fleet, tmp_path):
+def test_deletion_keeps_the_data_until_the_archive_is_usable(start_fleet, tmp_path):
     fleet = start_archived_fleet(start_fleet, tmp_path / "backups")
     url, status = get_archive_url(fleet), fleet.get_status(CLUSTER)
-    # The agents read the key at their start, so the restart makes the storage unusable at once.
+    # The agents read the key at their start, so after the restart they cannot read the archive.
     key_path = fleet.launcher.backup_key_path
     moved_path = key_path.rename(key_path.with_name("moved.key"))
+    create_key_file(key_path)
     for host in {item.host for item in status.instances}:
         upgrade_process(fleet, host)
     write_rows(fleet, CLUSTER, 20)
     expected_hash = hash_rows(fleet, CLUSTER)
 
-    def is_blocked_by_storage(status):
-        return is_deleted(status) or (status.state == "blocked" and key_path.name in status.reason)
+    def is_blocked_by_key(status):
+        return is_deleted(status) or (status.state == "blocked" and "not in the key file" in status.reason)
 
-    status = delete_cluster(fleet, is_blocked_by_storage)
+    status = delete_cluster(fleet, is_blocked_by_key)
     assert status.reason_code == "archive_incomplete"
     assert {item.state for item in status.instances} == {"stopped"}
     for host in {item.host for item in status.instances}:
