@@ -69,3 +69,16 @@ The segment size is fixed at the handshake, and costs every MySQL clone about 0.
 A neighbor stalled for 1 s about 46 s into its load, without any clone. That fits InnoDB's first adaptive flush, at a tenth of 512 MB of redo: the set-up leaves no dirty page, so all hot pages have the same age.
 The neighbors' redo is now 128 MB, with which no run had such a stall. No run with 512 MB confirmed the cause. The case `contention` is the control for the machine: it loads only hosts that have no instance.
 With two such processes on the 8 shared cores, its ratio was 1.02 over 12 s, which does not explain the ratios above. It has no run at the full size.
+
+## The end of a copy
+
+At the full size, `throttle-recipient` stalled the neighbor for 207 to 237 ms as each of three copies ended. `strace` of the recipient showed the cause:
+`Clone_Snapshot::extend_and_flush_files` fills the last redo file with zeros, in buffered writes of 1 MiB, and then syncs it. A redo file has 1/32 of the donor's
+`innodb_redo_log_capacity`: 64 MiB at the full size, 4 MiB at the small one, and up to 4 GiB. The copy's duration and the amount of redo only decide how much of that file is unused.
+`--size small --set redo_capacity=2048` reproduces it, with 43 such writes. No permit covers them, the device's counters show them only on completion, and write-behind submitted them as fast as they came.
+
+The limiter now reads the recipient's `wchar` every millisecond into a leaky bucket, and suspends the process when it is 1 MiB and 5 ms of the budget ahead of the highest rate of permits.
+A burst thus depends on the sampling interval, not on the file's size. The minimum running share does not override that suspension, because 2% of the memory speed can exceed a slow disk.
+Write-behind also starts on a new file as soon as it finds it, since a suspended process makes no further write.
+Extending the file in advance would avoid the writes, but would change MySQL's files from outside, and would not cover the tablespaces that the same function extends.
+A limiter that waits for a CPU still misses what the recipient writes in that time.

@@ -77,6 +77,9 @@ class DiskBudget:
         self._permitted_at = self._next_permit_at = self._resume_at = -math.inf
         self._busy_since: float | None = None
 
+    def get_write_rate(self) -> float:
+        return self._get_limits(Direction.WRITE)[0].rate
+
     def declare_capacity(self, capacity: DiskCapacity) -> None:
         for limit, value in zip(self.limits, astuple(capacity), strict=True):
             limit.declare_capacity(value)

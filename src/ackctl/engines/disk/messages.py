@@ -58,7 +58,7 @@ class ProcessJob(Struct, frozen=True, tag=True):
 
     pid: int
     has_permits: bool = False
-    """Most of its I/O follows permits, so only a large excess suspends it."""
+    """Most of its I/O follows permits, so only a large excess or a burst of writes suspends it."""
     min_running_share: float = MIN_RUNNING_SHARE
     max_running_share: float = 1.0
     """The CPU budget. Two parties that suspend one process would resume it for each other."""

@@ -22,7 +22,8 @@ from ackctl.engines.disk.messages import (
     ProcessJob,
 )
 from ackctl.engines.disk.service_time import PROBE_INTERVAL
-from ackctl.engines.disk.write_behind import WriteBehind
+from ackctl.engines.disk.write_behind import WriteBehind, read_written_size
+from ackctl.engines.disk.write_burst import WriteBurstDetector
 
 SAMPLE_INTERVAL = 0.001
 QUEUE_SAMPLE_INTERVAL = 0.0001
@@ -40,6 +41,8 @@ class LimitedProcess:
         self._pidfd = os.pidfd_open(job.pid)
         self._budget = budget
         self._write_behind = WriteBehind(job.pid, device_number, lambda: budget.service_time.chunk_size)
+        self._burst_detector = WriteBurstDetector()
+        self._written_size: int | None = None
         self._is_suspended = False
         self._set_suspended(True)  # The agent has done so too, and expects the limiter to resume it.
         self._suspended_duration = self._runs_until = 0.0
@@ -48,7 +51,9 @@ class LimitedProcess:
     def apply_budget(self, now: float) -> None:
         """The suspended time is a bucket, which running drains in the ratio of `min_running_share`."""
         share, elapsed, self._checked_at = self.job.min_running_share, now - self._checked_at, now
-        change = elapsed if self._is_suspended else -elapsed * (1 - share) / share
+        # A burst ends in bounded time, and `share` of the memory speed can exceed the device's capacity.
+        has_burst = self.job.has_permits and self._detect_write_burst(elapsed)
+        change = (0.0 if has_burst else elapsed) if self._is_suspended else -elapsed * (1 - share) / share
         self._suspended_duration = max(0.0, self._suspended_duration + change)
         if self._suspended_duration > 4 * MAX_WAIT_DURATION and self._is_suspended:
             self._runs_until = now + MAX_WAIT_DURATION / 2 * share
@@ -56,12 +61,22 @@ class LimitedProcess:
             has_permits=self.job.has_permits, is_suspended=self._is_suspended
         )
         lacks_cpu_budget = now % DUTY_CYCLE_PERIOD > DUTY_CYCLE_PERIOD * self.job.max_running_share
-        self._set_suspended((must_wait or lacks_cpu_budget) and now >= self._runs_until)
+        self._set_suspended(has_burst or ((must_wait or lacks_cpu_budget) and now >= self._runs_until))
 
     def close(self) -> None:
         self._set_suspended(False)
         self._write_behind.stop()
         os.close(self._pidfd)
+
+    def _detect_write_burst(self, elapsed: float) -> bool:
+        try:
+            written_size = read_written_size(self.job.pid)
+        except OSError:
+            return False
+        size = 0 if self._written_size is None else written_size - self._written_size
+        self._written_size = written_size
+        self._burst_detector.add_writes(size, elapsed, self._budget.get_write_rate())
+        return self._burst_detector.has_burst
 
     def _set_suspended(self, is_suspended: bool) -> None:
         if is_suspended != self._is_suspended:
@@ -109,7 +124,9 @@ class LimiterServer:
         is_waiting = self._requests or any(not item.job.has_permits for item in self._processes.values())
         if is_waiting:
             return QUEUE_SAMPLE_INTERVAL if self._budget.service_time.is_queueing else SAMPLE_INTERVAL
-        return PROBE_INTERVAL / 2 if self._processes or self._is_active(*Direction) else IDLE_SAMPLE_INTERVAL
+        if self._processes:
+            return SAMPLE_INTERVAL  # A buffered writer adds over 1 MB in each millisecond.
+        return PROBE_INTERVAL / 2 if self._is_active(*Direction) else IDLE_SAMPLE_INTERVAL
 
     def _apply_budget(self) -> None:
         budget, capacity = self._budget, self._budget.report.capacity

@@ -22,10 +22,17 @@ _sync_file_range = ctypes.CDLL(None).sync_file_range
 _sync_file_range.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
+def read_written_size(pid: int) -> int:
+    """Return `wchar`. It counts buffered writes at once, and omits asynchronous writes, which are direct."""
+    with open(f"/proc/{pid}/io", "rb", buffering=0) as counters:
+        return int(counters.read(64).split()[3])
+
+
 class WriteBehind:
     """Runs in its own thread until `stop`, or until the process exits or denies access."""
 
     def __init__(self, pid: int, device_number: int, get_step_size: Callable[[], int]) -> None:
+        self._pid = pid
         self._directory = Path(f"/proc/{pid}")
         self._device_number = device_number
         self._get_step_size = get_step_size
@@ -38,21 +45,24 @@ class WriteBehind:
         self._is_stopped.set()
 
     def _run(self) -> None:
-        scan_at, flushed_size = 0.0, 0
-        with contextlib.suppress(OSError), (self._directory / "io").open("rb", buffering=0) as counters:
+        scan_at, flushed_size, scanned_size = 0.0, 0, 0
+        with contextlib.suppress(OSError):
             while not self._is_stopped.wait(POLL_INTERVAL):
-                # `wchar` omits asynchronous writes, which are direct.
-                written_size = int(os.pread(counters.fileno(), 64, 0).split()[3])
-                if written_size - flushed_size < self._get_step_size():
-                    continue
-                flushed_size = written_size
-                for descriptor in filter(None, self._descriptors.values()):
-                    _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
-                if (now := monotonic()) >= scan_at:
-                    start_seconds = thread_time()
+                written_size = read_written_size(self._pid)
+                if written_size - flushed_size >= self._get_step_size():
+                    flushed_size = written_size
+                    self._start_writeback()
+                # A process that was suspended after a burst to a new file makes no further write.
+                if flushed_size > scanned_size and (now := monotonic()) >= scan_at:
+                    scanned_size, start_seconds = flushed_size, thread_time()
                     self._replace_descriptors(self._open_files())
                     scan_at = now + max(MIN_SCAN_INTERVAL, (thread_time() - start_seconds) / MAX_SCAN_SHARE)
+                    self._start_writeback()
         self._replace_descriptors({})
+
+    def _start_writeback(self) -> None:
+        for descriptor in filter(None, self._descriptors.values()):
+            _sync_file_range(descriptor, 0, 0, _SYNC_FILE_RANGE_WRITE)
 
     def _replace_descriptors(self, descriptors: dict[tuple[str, int], int | None]) -> None:
         for key, descriptor in self._descriptors.items():
