@@ -1,12 +1,17 @@
 """`primary_zones`, with the real planner and placement, and modeled agents."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ackctl.api import types as api
 from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.config.validation import ValidationError, validate_cluster, validate_primary_zones
 from ackctl.controller.capacity.rebalance import plan_rebalance
+from ackctl.controller.http.commands.apply import _validate_request
+from ackctl.controller.state.schema import StoredCluster
 from ackctl.protocol import commands, lifecycle_commands
 from ackctl.protocol.planner.slow_disk import MIN_SWITCHOVER_INTERVAL
 from ackctl.protocol.view import ClusterView
@@ -207,3 +212,20 @@ def test_impossible_declaration_is_refused(settings, message):
     with pytest.raises(ValidationError, match=message):
         validate_cluster("db", spec)
         validate_primary_zones("db", spec, {"a1": HostSpec(address="a1:7400", zone="a")})
+
+
+def test_apply_refuses_host_labels_that_exclude_the_primary_zones():
+    cluster = ZonedCluster("a1 b1 c1", primary_zones=("c",))
+    hosts = {
+        name: replace(host, spec=replace(host.spec, labels={"generation": "6" if name == "c1" else "7"}))
+        for name, host in cluster.resources.hosts.items()
+    }
+    clusters = {"db": StoredCluster(record=cluster.record)}
+    cache = SimpleNamespace(
+        hosts=SimpleNamespace(values=hosts),
+        clusters=SimpleNamespace(values=clusters),
+        get_existing_cluster=clusters.get,
+    )
+    spec = replace(cluster.record.spec, host_labels={"generation": "7"})
+    with pytest.raises(ValidationError, match=r"primary_zones=\['c'\] has no host.*\['a', 'b'\]"):
+        _validate_request(cache, api.ApplyRequest(clusters={"db": spec}))

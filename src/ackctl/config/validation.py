@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping
 import msgspec
 from msgspec import UNSET, Struct
 
-from ackctl.config.host_classes import is_option_uniform, list_class_settings
+from ackctl.config.host_classes import is_host_selected, is_option_uniform, list_class_settings
 from ackctl.config.mysql_options import validate_mysql_options, validate_stored_options
 from ackctl.config.spec import MAX_REPLICA_COUNT, ClusterSpec, EngineName, HostSpec, MysqlSettings
 from ackctl.config.times import parse_window
@@ -204,7 +204,7 @@ def _find_zone_problems(spec: ClusterSpec) -> Iterator[str]:
 
 def validate_primary_zones(name: str, spec: ClusterSpec, hosts: Mapping[str, HostSpec]) -> None:
     """Raise `ValidationError` if none of the registered `hosts` could run the primary."""
-    zones = sorted({host.zone for host in hosts.values() if not spec.zones or host.zone in spec.zones})
+    zones = sorted({host.zone for host in hosts.values() if is_host_selected(spec, host)})
     if spec.primary_zones and not any(map(spec.is_primary_zone, zones)):
         raise ValidationError(
             f"{name}: primary_zones={list(spec.primary_zones)} has no host; "

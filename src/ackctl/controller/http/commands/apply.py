@@ -88,9 +88,9 @@ def _validate_request(cache: StoreCache, request: api.ApplyRequest) -> None:
     for name, spec in request.clusters.items():
         # The removal of a zone's last host must not fail every later `apply` of an unchanged declaration.
         stored = cache.get_existing_cluster(name)
-        if stored is None or (stored.record.spec.zones, stored.record.spec.primary_zones) != (
-            spec.zones,
-            spec.primary_zones,
+        if stored is None or any(
+            getattr(stored.record.spec, key) != getattr(spec, key)
+            for key in ("zones", "primary_zones", "host_labels")
         ):
             validate_primary_zones(name, spec, hosts)
     if unknown_names := request.expected_generations.keys() - request.clusters.keys():
