@@ -82,3 +82,13 @@ A burst thus depends on the sampling interval, not on the file's size. The minim
 Write-behind also starts on a new file as soon as it finds it, since a suspended process makes no further write.
 Extending the file in advance would avoid the writes, but would change MySQL's files from outside, and would not cover the tablespaces that the same function extends.
 A limiter that waits for a CPU still misses what the recipient writes in that time.
+
+| Small size, `io_capacity=200 redo_capacity=2048 disk_bandwidth=100`, all hosts on 8 cores | Before, one run | After, two runs |
+|---|---|---|
+| Neighbor's longest commit, ms | 191 | 20, 26 |
+| Its worst 5 s, as a ratio | 20.6 | 2.0, 2.1 |
+| The recipients' most bytes written in 100 ms, MB | 37 | 19, 20 |
+| `page_check` phase, s | 1.3 | 1.5, 1.3 |
+
+The resized cluster, on unlimited disks, had 2.1 to 2.3 in the same runs. At `disk_bandwidth=40` and a load average above 100, the longest commit was 382 ms before and 128 ms after, with bursts of 17 to 18 MB in both.
+No run had a redo file above 64 MiB.
