@@ -13,13 +13,13 @@ from ackctl.lab.waiting import wait_until
 from tests.support.backups import (
     TIMEOUT,
     hash_rows,
-    run_as_administrator,
     wait_for_replicated_rows,
     write_rows,
 )
 from tests.support.fleet_files import format_fleet_file
 from tests.support.old_release import upgrade_process
 from tests.support.scenario import CLUSTER
+from tests.support.statements import run_as_administrator
 
 SLOW_RATE = "40kB/s"
 """A backup of the tests' data takes longer than three minutes."""

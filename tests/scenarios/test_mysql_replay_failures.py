@@ -8,9 +8,10 @@ from ackctl.config.mysql_options import SMALL_FOOTPRINT_OPTIONS
 from ackctl.engines.mysql.connection.sessions import connect_as_superuser
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
-from tests.support.backups import TIMEOUT, run_as_administrator
+from tests.support.backups import TIMEOUT
 from tests.support.fleet_files import format_fleet_file
 from tests.support.scenario import CLUSTER
+from tests.support.statements import run_as_administrator
 
 pytestmark = pytest.mark.mysql
 

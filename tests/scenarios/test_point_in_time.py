@@ -21,13 +21,13 @@ from tests.support.backups import (
     TIMEOUT,
     connect_to_sim,
     hash_rows,
-    run_as_administrator,
     wait_for_replicated_rows,
     write_rows,
 )
 from tests.support.fleet_files import format_fleet_file
 from tests.support.s3_server import S3Server
 from tests.support.scenario import CLUSTER
+from tests.support.statements import run_as_administrator
 
 NO_SUCH_TABLE_ERROR = 1146
 

@@ -1,30 +1,16 @@
 """Rows that a test writes before a backup, and compares after a restore."""
 
-import asyncio
 import contextlib
 import hashlib
 
 import redis
 from asyncmy.errors import MySQLError
 
-from ackctl.engines.mysql.connection.sessions import connect_as_root
 from ackctl.lab.waiting import wait_until
 from ackctl.transport.addresses import parse_address
+from tests.support.statements import run_as_administrator
 
 TIMEOUT = 300.0
-
-
-def run_as_administrator(fleet, instance, statement, connect=connect_as_root):
-    async def run_statement():
-        connection = await connect(fleet.get_instance(instance).runtime_directory)
-        try:
-            async with connection.cursor() as cursor:
-                await cursor.execute(statement)
-                return await cursor.fetchall()
-        finally:
-            connection.close()
-
-    return asyncio.run(run_statement())
 
 
 def connect_to_sim(status, instance):

@@ -19,6 +19,7 @@ from ackctl.sim.faults import call_admin
 from ackctl.sim.pages import DEFAULT_COMPRESSION_RATIO
 from ackctl.transport.addresses import parse_address
 from tests.support.fleet_files import format_fleet_file
+from tests.support.statements import run_as_administrator
 
 CLUSTER = "payments"
 TIMEOUT = 180.0
@@ -148,16 +149,7 @@ class Scenario:
         return SUCCESS
 
     def run_as_root(self, instance, statement):
-        async def run_statement():
-            connection = await connect_as_superuser(self.fleet.get_instance(instance).runtime_directory)
-            try:
-                async with connection.cursor() as cursor:
-                    await cursor.execute(statement)
-                    return await cursor.fetchall()
-            finally:
-                connection.close()
-
-        return asyncio.run(run_statement())
+        return run_as_administrator(self.fleet, instance, statement, connect_as_superuser)
 
     def disable_semi_sync(self, instance):
         """Change the setting without the agent. The engine reports success for every waiting commit."""
