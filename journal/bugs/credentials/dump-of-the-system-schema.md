@@ -7,7 +7,7 @@
 **Cause.** The dump replaces `mysql.user`. The running server keeps its cached accounts, so only the next start shows the other cluster's passwords.
 
 **Fix.** Twice a second the agent reads the hash of its own account. If a new one matches no secret, the agent sets the passwords of its accounts again, as in a rotation.
-A first attempt compared the account's label, which only a rotation sets. Its test passed, and the tester's script did not.
+A first attempt compared the account's label, which only a rotation sets. Its test passed, and the reproduction script did not.
 Setting them in the init file was rejected: the refused login is what reveals another cluster's data directory.
 
 **Open.** The dump also drops `mysql.slave_worker_info`, which stops every applier, so all replicas are rebuilt. A dump of a server without ackctl removes the agent's accounts.

@@ -9,7 +9,7 @@ and no write succeeded in the 20 s observed.
 
 **Fix, in part.** A new instance refuses a directory at or below a mount point that `/etc/fstab` names and that is not mounted.
 
-**Open.** A mount point that only a systemd unit or an administrator knows looks like any directory. The tester's script mounts by hand, so
+**Open.** A mount point that only a systemd unit or an administrator knows looks like any directory. The reproduction script mounts by hand, so
 it still shows the outage. Refusing every directory on the file system of the data or of `/` would also refuse layouts that
 release 0.4.0 documents, and then block their replacements.
 
