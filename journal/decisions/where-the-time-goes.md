@@ -78,6 +78,26 @@ The copy is near its target, and three things outside it break the bound:
 - The first second of the initialization, and single batches of the recovery.
 - For seconds in the catch-up, the limiter's log shows 6,100 reads/s against a budget of 2,100. It had blamed the requests, while the throttle was on the bytes, whose budget grew to 143 MB/s.
 
+## The throttled disk, with the limiter's first interval fixed
+
+The manual has [the three runs](../../docs/performance.md#growth-on-a-shared-disk) at bfb3634a. **They took 189 to 191 s, against a limit of 101 to 103 s.** The link carried 1,082 to 1,101 MB for 5,740 to 5,766 MB.
+The times and the usage are the first run's. The third run had 0.5 cores of steal, and the cluster on unlimited disks had a ratio of 1.94 in it.
+
+| Phase | First, last recipient ended, s | Recipient's cores, of 4 | Its disk, MB/s read + written, of 100 each | Neighbor's p99 in each run, ms, from 8.4, 7.6, 9.0 |
+|---|---|---|---|---|
+| Start | 8.9, 9.9 | 1.0 | 3 + 41 | 9.5, 8.9, 10.6 |
+| Copy | 85.6, 86.0 | 1.4 | 0 + 86 | 11.7, 10.0, 13.1 |
+| End of the copy, page check | 87.6, 87.6 | 1.2 | 1 + 26 | **144, 208, 203** |
+| Recovery | 135.0, 136.3 | 1.1 | 30 + 52 | 8.6, 8.3, **25.4** |
+| Catch-up | 162.3, 164.1 | 2.1 | 92 + 16 | 9.7, 9.8, 13.1 |
+| Warm-up | 187.6, 188.9 | 2.1 | 68 + 31 | 9.5, 9.6, 13.2 |
+
+The start and the recovery no longer break the bound without steal, and the growth takes 6 to 8 s longer than at 026618d7. The copy's own ratio is 1.3 to 1.5.
+The burst at its end remained, and [was fixed afterwards](flat-latency.md#the-end-of-a-copy). `plan` estimated 54 s. The status was within 6% after a quarter of the time, and at worst 33% too high.
+
+0.5.0 had copied 2,632, 5,689 and 3,438 MB when its timeout of 120 s ended the runs. That timeout was chosen to fit six runs into the time available, so they give no time to `ready`.
+[In another setup](earlier-measurements.md#growths-of-050), it had ratios of 45 to 206 on a saturated disk.
+
 ## The peak rate
 
 `single-row-lag --set data_size=200 io_capacity=200` offered 20,000 inserts/s on 256 connections for 55 s, on an otherwise idle machine.
