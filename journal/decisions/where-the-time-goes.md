@@ -41,7 +41,23 @@ In the case `throttle-recipient`, the recipients' disks take 100 MB/s and the ca
 
 ## One cluster, with the host budgets and the page codec
 
-The manual has [the three runs](../../docs/performance.md#growth) at b5f81713. The middle one took 86 s, against the limit of 31 s.
+The same command at b5f81713 alternated with 0.5.0 on 32 idle cores. No write failed.
+
+| | Target | b5f81713 | 0.5.0 |
+|---|---|---|---|
+| Time to `ready`, T | 0.3 | **0.66, 0.67, 0.62** | **1.79**, and twice **over 1.84** |
+| The copy alone, T | | 0.30, 0.31, 0.29 | 0.98, over 1.79, 1.31 |
+| p99 before, ms | | 8.3, 8.5, 7.5 | 7.8, 7.5, 7.8 |
+| Ratio | 1.25 | **1.46, 1.55, 1.43** | **1.28, 1.33**, 1.13 |
+| Worst 5 s | 2 | **2.13, 2.49**, 1.73 | **2.41, 2.72**, 1.45 |
+| Longest stall, ms | | 17, 25, 16 | 39, 31, 28 |
+| Ratio of the donor's neighbor | 1.25 | **1.32, 1.53, 1.46** | 1.11, 1.22, 1.08 |
+| Ratio of the recipients' neighbor | 1.25 | **1.45, 1.63, 1.59** | 1.21, 1.21, 1.15 |
+| Worst 5 s of the latter | 2 | **2.07, 2.78, 2.09** | **6.22, 2.31, 5.04** |
+| Link bytes, GB | | 1.10, 1.08, 1.10 | 5.1, unfinished, 5.2 |
+| `plan`'s estimate, s | Within 30% | **46** for 81 to 88 | **143** for 234 |
+
+The middle run took 86 s, against the limit of 31 s.
 
 | Phase | First, last recipient ended, s | Duration, s | Recipient's host: cores, of 4 | Its disk, MB/s read + written | Donor's link, of 40 MB/s |
 |---|---|---|---|---|---|
@@ -55,6 +71,28 @@ The manual has [the three runs](../../docs/performance.md#growth) at b5f81713. T
 The copy is within 1.4 times its link bytes over the cap. Recovery is now the largest part outside it, and the start has grown by 2 s.
 The ratios rose from 1.13 to 1.33 to between 1.43 and 1.55, and the medians by a fifth, also for the primary, whose host runs no job.
 The emulated hosts share the machine's caches and loop workers, so that may be contention which real hosts lack. No run has separated it.
+
+## One cluster, with a control
+
+The manual has [the three runs](../../docs/performance.md#growth) at 2a17128c, which took 103, 75 and 77 s. The recipient's cores set the limit, at 45, 34 and 34 s.
+The order was the control, 2a17128c, 0.5.0, and 2a17128c twice. Three complete runs of 0.5.0 did not fit into the time available. Its one run was still in recovery after 260 s.
+
+| Phase | Duration in each run, s | Third run: recipient's cores, of 4 | Its disk, MB/s read + written | The cluster's p99, ms, from 7.6, 7.5, 7.7 | That of the recipients' neighbor, from 7.2, 6.7, 6.9 |
+|---|---|---|---|---|---|
+| Start | 8.7, 8.7, 9.8 | 1.0 | 3 + 38 | 8.0, 7.8, 8.5 | 9.1, 8.1, 8.5 |
+| Copy | 41.6, 31.7, 30.4 | 2.1 | 0 + 193 | 14.8, 11.1, 11.1 | **27.0**, 12.8, 11.9 |
+| End of the copy, page check | 1.8, 1.1, 1.5 | 0.8 | 2 + 10 | 10.7, 8.8, 8.0 | **85.7**, 8.3, 9.7 |
+| Recovery | 24.6, 16.9, 17.0 | 1.6 | 80 + 123 | 10.6, 9.2, 8.8 | 10.1, 9.0, 8.8 |
+| Catch-up | 12.4, 7.3, 8.7 | 2.8 | 251 + 19 | 10.1, 9.9, 9.8 | 14.2, 12.2, 12.2 |
+| Warm-up | 13.4, 8.7, 8.9 | 2.5 | 202 + 14 | 10.9, 9.8, 9.3 | 10.7, 10.7, 10.7 |
+
+In the two faster runs the copy is within 1.2 times its link bytes over the cap, and the other phases take 0.33 to 0.35 T, more than the whole target.
+The first run was slower in every phase after the start, without steal. The kernel and other programs used 0.8 cores in it, against 0.5 and 0.4. I did not find the cause.
+These runs precede [the fix of the burst at a copy's end](flat-latency.md#the-end-of-a-copy).
+
+In the control, 3 busy cores on each recipient host raised the cluster's p99 by 1.25 and its median from 4.0 to 4.5 ms, although it has no instance there. The growths raised the median to 4.6 to 4.9 ms.
+So one machine cannot show a ratio below about 1.25 beside that much work. The control is one run with another load than a growth's, so its ratio cannot be subtracted.
+Its 1.56 for the recipients' neighbor includes real competition for that host's cores.
 
 ## The throttled disk, with the host budgets and the page codec
 
