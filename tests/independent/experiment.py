@@ -138,7 +138,10 @@ class Experiment:
 
     def wipe(self, *names: str, old_data: Path | None = None) -> None:
         """Crash the instances together, and leave their data directories empty or as in `old_data`."""
-        entries = self.fleet.find_processes(*names)
+        self.wipe_entries(self.fleet.find_processes(*names), *names, old_data=old_data)
+
+    def wipe_entries(self, entries: dict[str, dict], *names: str, old_data: Path | None = None) -> None:
+        """A removal can have stopped or deleted an instance since `entries` was listed."""
         hosts = [entries[name]["host"] for name in names]
         running_hosts = [
             host for host in hosts if host in entries and host not in self.fleet.suspended_processes
@@ -149,6 +152,8 @@ class Experiment:
         for name in names:
             data_directory = Path(entries[name]["data_directory"])
             assert data_directory.is_relative_to(self.fleet.directory)
+            if not data_directory.exists():
+                continue
             shutil.rmtree(data_directory)
             if old_data:
                 shutil.copytree(old_data, data_directory)

@@ -177,8 +177,8 @@ def inject_faults(experiment: Experiment, generator: random.Random, entries: dic
         print(f"{time.time():.3f} {fault} {name}")
         if fault == "suspend":
             experiment.fleet.suspend_entry(entries[name])
-        elif fault == "wipe" and name in experiment.fleet.list_processes():
-            experiment.wipe(name)
+        elif fault == "wipe" and name in (current_entries := experiment.fleet.list_processes()):
+            experiment.wipe_entries(current_entries, name)
         else:
             experiment.kill_entries([entries[name]])
         time.sleep(generator.choice([0, 0.02, 0.3]))

@@ -10,6 +10,8 @@ from tests.support.scenario import CLUSTER, SUCCESS, assert_throughout
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
+HEADER_EVENT_COUNT = 3
+"""The replica's format description, its previous GTIDs, and the source's format description."""
 READ_FAILURE_QUERY = (
     "SELECT 1 FROM performance_schema.replication_applier_status_by_coordinator "
     "WHERE last_error_number = 13121"
@@ -25,16 +27,24 @@ def damage_backlog(scenario, name):
         except (OSError, MySQLError):
             return False
 
+    def list_relay_logs():
+        return sorted(scenario.fleet.get_instance(name).data_directory.glob("relay.0*"))
+
+    def rotate_relay_log():
+        """Return whether the new file starts with a transaction. MySQL's recovery can drop any other."""
+        scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
+        # The next successes that the load counts may all have committed before the FLUSH.
+        assert scenario.write(scenario.primary) == SUCCESS
+        scenario.wait_for_writes()
+        query = f"SHOW RELAYLOG EVENTS IN '{list_relay_logs()[-1].name}' LIMIT {HEADER_EVENT_COUNT}, 1"
+        [(_, _, event_type, *_)] = scenario.run_as_root(name, query)
+        return event_type == "Gtid"
+
     with scenario.inject(faults.Pause(f"agent:{name}")):
         scenario.run_as_root(name, "STOP REPLICA SQL_THREAD")
         for _ in range(2):
-            scenario.run_as_root(name, "FLUSH LOCAL RELAY LOGS")
-            # The next successes that the load counts may all have committed before the FLUSH.
-            assert scenario.write(scenario.primary) == SUCCESS
-            scenario.wait_for_writes()
-        *_, damaged_path, last_path = sorted(
-            scenario.fleet.get_instance(name).data_directory.glob("relay.0*")
-        )
+            wait_until(rotate_relay_log, "a rotation between two transactions")
+        *_, damaged_path, last_path = list_relay_logs()
         # The power loss halves the last file. If no transaction remains in it, MySQL cuts the damage off.
         min_size = 2 * last_path.stat().st_size
         wait_until(lambda: last_path.stat().st_size >= min_size, f"{min_size} bytes in {last_path.name}")
