@@ -7,7 +7,7 @@ import pytest
 
 DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 MIN_RECORDED_SECONDS = 5
-MIN_LONG_SECONDS = 60
+MIN_LONG_SECONDS = 90
 """Sorting the shorter tests too would start MySQL in every worker at once."""
 QUICK_DIRECTORIES = {"agent", "checker", "config", "protocol", "sim", "store", "transport"}
 
