@@ -138,7 +138,9 @@ class Experiment:
 
     def wipe(self, *names: str, old_data: Path | None = None) -> None:
         """Crash the instances together, and leave their data directories empty or as in `old_data`."""
-        self.wipe_entries(self.fleet.find_processes(*names), *names, old_data=old_data)
+        entries = self.fleet.find_processes(*names)
+        assert all(Path(entries[name]["data_directory"]).exists() for name in names), entries
+        self.wipe_entries(entries, *names, old_data=old_data)
 
     def wipe_entries(self, entries: dict[str, dict], *names: str, old_data: Path | None = None) -> None:
         """A removal can have stopped or deleted an instance since `entries` was listed."""
