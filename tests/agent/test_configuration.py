@@ -46,6 +46,8 @@ async def test_watch_reports_progress_that_would_otherwise_be_withheld(agent, mo
     monkeypatch.setattr(instance_module, "PROGRESS_REPORT_INTERVAL", 3600.0)
     monkeypatch.setattr(instance_module, "STATISTICS_REPORT_INTERVAL", 3600.0)
     await agent.create_cluster(REPLICA)
+    # The report of the clone's timing follows one poll later, and would include the barrier.
+    await agent.wait_until(REPLICA, lambda seen: seen.clone_timing)
     await agent.change_role(PRIMARY)
     barrier_set = (await agent.wait_until(PRIMARY, lambda seen: seen.barrier_set)).barrier_set
     assert not barrier_set <= agent.observations[REPLICA].held_set
