@@ -16,7 +16,7 @@ from benchmarks.reference.sandbox import CPUSET_DIRECTORY, add_loop_device
 
 ROOT_DIRECTORY = Path("/run/reference")
 """On a tmpfs that only this run sees. The path is short, because it is part of the servers' socket paths."""
-BRIDGE_ADDRESS = "10.77.0.254"
+BRIDGE_ADDRESS = "192.0.2.254"
 ZONES = "abc"
 DISK_SIZE = 128 * 1024**3
 SECTOR_SIZE = 512
