@@ -74,7 +74,8 @@ def test_replacement_clones_neither_the_replaced_copy_nor_its_clone(start_scenar
 
 
 def test_replacement_of_the_primary_does_not_promote_wrong_rows(start_scenario):
-    with start_scenario(host_count=6) as scenario:
+    # The load's idle connections would keep the former primary for the whole default drain_timeout.
+    with start_scenario(host_count=6, drain_timeout="2s") as scenario:
         wrong = scenario.replicas[0]
         change_row(scenario, wrong)
         scenario.fleet.run_command("replace", CLUSTER, scenario.primary, "--wait")
