@@ -8,7 +8,7 @@ from ackctl.api import types as api
 from ackctl.api.client import Client
 
 CLONE_END_KINDS = ("finish_provisioning", "fail_clone", "discard_instance")
-WINDOW_COUNT = 12
+WINDOW_COUNT = 10
 
 
 class Clone(NamedTuple):
@@ -47,7 +47,6 @@ def describe_clones(clones: Sequence[Clone], budget: int) -> str:
     sample_times = (started_at + duration * (index + 0.5) / WINDOW_COUNT for index in range(WINDOW_COUNT))
     counts = [sum(clone.started_at <= time < clone.ended_at for clone in clones) for time in sample_times]
     return (
-        f"{len(clones)} in {duration:.0f} s; median {statistics.median(durations):.1f} s, "
-        f"mean {statistics.mean(durations):.1f} s, longest {max(durations):.0f} s; "
-        f"{sum(durations) / duration / budget:.0%} of the budget of {budget} in use; running: {counts}"
+        f"{len(clones)}; mean {statistics.mean(durations):.1f} s, longest {max(durations):.0f} s; "
+        f"{sum(durations) / duration / budget:.0%} of {budget} in use: {' '.join(map(str, counts))}"
     )

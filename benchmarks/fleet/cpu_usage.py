@@ -11,10 +11,11 @@ from ackctl.lab.fleet import LocalFleet
 
 KINDS_BY_MODULE = {
     "ackctl.sim": "instance",
+    "bin/mysqld": "instance",
     "ackctl.relay": "relay",
     "ackctl.lab.load": "load",
 }
-CONTROL_KINDS = ("controller", "store", "agent", "relay")
+MIN_REPORTED_CORES = 0.05
 
 
 def read_cpu_times(fleet: LocalFleet) -> dict[tuple[str, int], float]:
@@ -24,7 +25,7 @@ def read_cpu_times(fleet: LocalFleet) -> dict[tuple[str, int], float]:
         for node in fleet.layout.nodes.values()
         if (process := fleet.find_process(node.name))
     }
-    times = {}
+    times: dict[tuple[str, int], float] = {}
     for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
         with contextlib.suppress(psutil.NoSuchProcess):
             command = " ".join(process.cmdline())
@@ -36,12 +37,16 @@ def read_cpu_times(fleet: LocalFleet) -> dict[tuple[str, int], float]:
                 times["relay", -process.pid] = usage.children_user + usage.children_system
     machine = psutil.cpu_times()
     times["machine", 0] = sum(machine) - machine.idle - machine.iowait - machine.steal
-    times["steal", 0] = machine.steal
+    for state in ("system", "softirq", "iowait", "steal"):
+        times[state, 0] = getattr(machine, state)
     return times
 
 
 class UsageMeter:
-    """Measures from its construction. Only `machine` includes other processes that have exited since."""
+    """Measures from its construction. Only `machine` includes other processes that have exited since.
+
+    `system` and `softirq`, the network stack, are parts of `machine`.
+    """
 
     def __init__(self, fleet: LocalFleet) -> None:
         self._fleet = fleet
@@ -59,4 +64,5 @@ class UsageMeter:
 
 
 def describe_usage(core_counts: Mapping[str, float]) -> str:
-    return "cores: " + ", ".join(f"{kind} {count:.2f}" for kind, count in core_counts.items())
+    counts = (f"{kind} {count:.1f}" for kind, count in core_counts.items() if count >= MIN_REPORTED_CORES)
+    return "cores: " + ", ".join(counts)

@@ -20,32 +20,32 @@ EndTimes = Mapping[str, float]
 """By phase, the seconds from the command to its last end in one cluster."""
 
 
-def read_end_times(client: Client, started_at: float) -> list[EndTimes]:
+def read_end_times(client: Client, started_at: float) -> dict[str, EndTimes]:
     """Return the clusters that have passed every phase, in the order of their completion."""
-    times: dict[str | None, dict[str, float]] = {}
+    times: dict[str, dict[str, float]] = {}
     for event in read_events(client, tuple(PHASES_BY_LAST_EVENT), started_at):
-        if phase := PHASES_BY_LAST_EVENT.get(event.kind):
+        if event.cluster and (phase := PHASES_BY_LAST_EVENT.get(event.kind)):
             times.setdefault(event.cluster, {})[phase] = event.time - started_at
-    complete_times = [end_times for end_times in times.values() if len(end_times) == len(PHASES)]
-    return sorted(complete_times, key=lambda end_times: end_times[PHASES[-1]])
+    names = [name for name, end_times in times.items() if len(end_times) == len(PHASES)]
+    return {name: times[name] for name in sorted(names, key=lambda name: times[name][PHASES[-1]])}
 
 
-def _describe_mean_durations(clusters: Sequence[EndTimes]) -> str:
-    ends = [statistics.mean(end_times[phase] for end_times in clusters) for phase in PHASES]
-    return ", ".join(
-        f"{phase} {end - start:.1f}" for phase, start, end in zip(PHASES, [0, *ends], ends, strict=False)
-    )
+def describe_distribution(values: Sequence[float], scale: float = 1.0, digits: int = 0) -> str:
+    """Return the median, the 90th percentile and the maximum of `values`, multiplied by `scale`."""
+    ordered = sorted(values)
+    ranks = (math.ceil(share * len(ordered)) - 1 for share in (0.5, TAIL_SHARE, 1))
+    return "/".join(f"{scale * ordered[rank]:.{digits}f}" for rank in ranks)
 
 
-def describe_phases(clusters: Sequence[EndTimes]) -> str:
+def describe_phases(clusters: Mapping[str, EndTimes]) -> str:
+    """For each phase, give the seconds until 50%, 90% and all of `clusters` had ended it, and its mean."""
     if not clusters:
         return "no cluster has cloned a replica and completed its resize"
-    ranks = [math.ceil(share * len(clusters)) for share in (0.5, TAIL_SHARE, 1)]
-    lines = [f"seconds until 50%, 90% and all of {len(clusters)} clusters had ended each"]
+    parts, previous_mean = [], 0.0
     for phase in PHASES:
-        times = sorted(end_times[phase] for end_times in clusters)
-        lines.append(f"{phase}: " + ", ".join(f"{times[rank - 1]:.1f}" for rank in ranks))
-    lines.append(f"mean seconds of the first 90%: {_describe_mean_durations(clusters[: ranks[1]])}")
-    if tail := clusters[ranks[1] :]:
-        lines.append(f"mean seconds of the last 10%: {_describe_mean_durations(tail)}")
-    return "\n  ".join(lines)
+        times = [end_times[phase] for end_times in clusters.values()]
+        parts.append(
+            f"{phase} {describe_distribution(times)} (mean {statistics.mean(times) - previous_mean:.1f})"
+        )
+        previous_mean = statistics.mean(times)
+    return ", ".join(parts)

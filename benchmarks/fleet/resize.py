@@ -1,268 +1,208 @@
-"""Resize every cluster of a fleet at once, under write load, while controllers and the etcd leader fail."""
+"""The night before a sale on this machine, while two controllers and a host fail."""
 
 import argparse
 import contextlib
-import statistics
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest import mock
 
-import tomli_w
+import psutil
+from msgspec.structs import replace
 
-from ackctl.api import types as api
-from ackctl.config.fleet_file import parse_fleet_file
+from ackctl.config.fleet_file import Fleet
 from ackctl.config.limits import FleetLimits
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
-from ackctl.lab.fleet import FleetOptions, LocalFleet
-from ackctl.lab.load import LatencySummary
-from ackctl.lab.local import layout
-from ackctl.lab.waiting import wait_until
+from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.local.mysql import ensure_application_account
+from ackctl.lab.verdict import Verdict
 from benchmarks.deployment import SIM_RATES
+from benchmarks.fleet import sale, sale_report
 from benchmarks.fleet.clone_log import describe_clones, read_clones
 from benchmarks.fleet.cpu_affinity import reserve_cores
-from benchmarks.fleet.cpu_usage import CONTROL_KINDS, UsageMeter, describe_usage
-from benchmarks.fleet.measurement import (
-    MIB,
-    find_etcd_leader,
-    find_orphans,
-    measure_duration,
-    open_fleet_directory,
-    print_figure,
-    sample_request_durations,
-    wait_until_ready,
-)
+from benchmarks.fleet.cpu_usage import UsageMeter, describe_usage
+from benchmarks.fleet.measurement import MIB, open_fleet_directory, print_figure, wait_until_ready
 from benchmarks.fleet.phase_times import describe_phases, read_end_times
 
-HOT_CLUSTER = "hot"
-CLONE_DURATION = 10.0
-"""At the cap. The data is incompressible, so the bound of the clone budget counts link bytes."""
-DATA_SIZE, HOT_DATA_SIZE = 2 * MIB, 100 * MIB
-CLONES_PER_HOST = 4
-UNEVEN_ZONES = tuple("abacababac")
-FAULT_DURATION = 6.0
-RESIZE_TIMEOUT = 900.0
-STATUS_SAMPLE_COUNT = 5
-MIN_BUSY_RATE = 50
-"""Writes/s. A lower rate leaves too few samples in the baseline for a p99."""
-
-CHANGES = {
-    "grow": ((4, 1), (6, 2)),
-    "shrink": ((6, 2), (4, 1)),
-    "replace": ((5, 2), (5, 2)),
-    "raise-k": ((5, 1), (5, 2)),
-    "lower-k": ((5, 3), (5, 2)),
+ENGINE_DEFAULTS = {
+    "sim": {
+        "clusters": 400,
+        "hosts": 40,
+        "size": 2.0,
+        "clone_rate": 0.2,
+        "hot_rate": SIM_RATES["production"],
+    },
+    "mysql": {"clusters": 24, "hosts": 12, "size": 64.0, "clone_rate": 1.5, "hot_rate": 500.0},
 }
-"""(replicas, ack_count) before and after. The hot cluster grows."""
+SIM_RATE_PER_SIZE = 40.0
+"""A simulator cluster with more writes/s has proportionally more data and a higher cap, like its log."""
+SETUP_LIMITS = FleetLimits(clones_per_host=4)
+FAULT_INTERVAL_SHARE = 0.15
+"""Of the planned duration, before each fault."""
+CONTROLLER_FAULT_DURATION = 10.0
+SALE_DURATION = 15.0
+MAX_PROBLEM_LENGTH = 200
 
 
-def assign_changes(cluster_count: int, kinds: Sequence[str] = tuple(CHANGES)) -> dict[str, str]:
-    changes = [kinds[index % len(kinds)] for index in range(cluster_count)]
-    return {f"{change}{index}" if index else HOT_CLUSTER: change for index, change in enumerate(changes)}
-
-
-def count_clones(changes: Mapping[str, str]) -> int:
-    return sum({"grow": 2, "replace": 1}.get(change, 0) for change in changes.values())
-
-
-def format_fleet_file(changes: dict[str, str], clone_budget: int | None, *, is_resized: bool) -> str:
-    clusters = {}
-    for name, change in changes.items():
-        replicas, ack_count = CHANGES[change][is_resized]
-        data_size = HOT_DATA_SIZE if name == HOT_CLUSTER else DATA_SIZE
-        # The creation of the fleet is not measured, so it runs without the cap and the budgets.
-        clone_rate = round(data_size / CLONE_DURATION) if is_resized else 200 * MIB
-        clusters[name] = {
-            "replicas": replicas,
-            "ack_count": ack_count,
-            "max_clone_rate": f"{clone_rate}B/s",
-            "sim": {"data_size": f"{data_size}B", "compression_ratio": 1},
-        }
-    limits = {"clones_per_host": CLONES_PER_HOST, "clones_per_fleet": clone_budget if is_resized else 128}
-    if is_resized and clone_budget is None:
-        limits = {name: getattr(FleetLimits(), name) for name in limits}
-    defaults = {"engine": "sim", "ack_floor": 1, "removal_retention": "0s"}
-    return tomli_w.dumps({"defaults": defaults, "limits": limits, "clusters": clusters})
-
-
-def measure_takeover(experiment: Experiment) -> float:
-    """Kill the hot cluster's controller. Return the time until another one has observed all its clusters."""
-    fleet = experiment.fleet
-    owner = fleet.get_status(HOT_CLUSTER).controller
-    names = [status.name for status in fleet.get_statuses() if status.controller == owner]
-    started_at = time.monotonic()
-    fault = experiment.inject(Kill(owner))
-
-    def have_moved() -> bool:
-        statuses = fleet.get_statuses(*names)
-        names[:] = [status.name for status in statuses if status.reason_code == "unobserved"]
-        return not names
-
-    wait_until(have_moved, f"the clusters of {owner} to move", interval=0.1)
-    duration = time.monotonic() - started_at
-    fault.heal()
-    return duration
-
-
-def inject_control_plane_faults(experiment: Experiment) -> None:
-    print_figure("takeover after a kill", f"{measure_takeover(experiment):.1f} s")
-    # A controller that resumes drives its former clusters beside their new owner: a duplicate.
-    fault = experiment.inject(Pause("controller-2"))
-    time.sleep(FAULT_DURATION)
-    fault.heal()
-    experiment.fleet.add_controller()
-    fault = experiment.inject(Kill(wait_until(lambda: find_etcd_leader(experiment.fleet), "an etcd leader")))
-    time.sleep(FAULT_DURATION)
-    fault.heal()
-
-
-def measure_status(fleet: LocalFleet) -> str:
-    durations = [
-        measure_duration(lambda: fleet.run_command("status", "--json")) for _ in range(STATUS_SAMPLE_COUNT)
-    ]
-    request_duration = max(measure_duration(fleet.get_statuses) for _ in range(STATUS_SAMPLE_COUNT))
-    return f"command {min(durations):.2f} to {max(durations):.2f} s, request at most {request_duration:.2f} s"
-
-
-def describe_resize(duration: float, clone_count: int, clone_budget: int) -> str:
-    bound = max(1, clone_count / clone_budget) * CLONE_DURATION
-    return f"{duration:.1f} s for {clone_count} clones; {duration / bound:.2f} x the bound of {bound:.0f} s"
-
-
-def describe_durations(durations: Sequence[float]) -> str:
-    return f"median {statistics.median(durations or [0]):.2f} s, longest {max(durations, default=0):.2f} s"
-
-
-def describe_busy_clusters(
-    latencies: Mapping[str, Mapping[str, LatencySummary]], baseline_duration: float
-) -> str:
-    ratios = sorted(
-        (phases["resize"].p99 / phases["baseline"].p99, name)
-        for name, phases in latencies.items()
-        if "baseline" in phases and phases["baseline"].write_count >= MIN_BUSY_RATE * baseline_duration
+def plan_profiles(options: argparse.Namespace) -> dict[str, sale.Profile]:
+    profiles = sale.plan_profiles(
+        options.clusters,
+        mean_size=round(options.size * MIB),
+        clone_rate=round(options.clone_rate * MIB),
+        hot_rate=options.hot_rate,
+        other_rate=options.other_rate,
+        min_rate=options.min_rate,
     )
-    if not ratios:
-        return "none"
-    ratio, name = ratios[-1]
-    return (
-        f"{len(ratios)}; median p99 ratio {ratios[len(ratios) // 2][0]:.2f}; "
-        f"highest {ratio:.2f}, on {name}: {latencies[name]['resize'].describe()}"
+    for name, (size, rate, clone_rate) in profiles.items() if options.engine == "sim" else ():
+        scale = max(1.0, rate / SIM_RATE_PER_SIZE)
+        profiles[name] = sale.Profile(round(scale * size), rate, round(scale * clone_rate))
+    return profiles
+
+
+@contextlib.contextmanager
+def start_fleet(
+    options: argparse.Namespace, profiles: Mapping[str, sale.Profile], directory: Path
+) -> Iterator[Experiment]:
+    fleet_options = FleetOptions(
+        controller_count=3, host_count=options.hosts, store="etcd", admits_by_cpu=not options.ignore_cpu
     )
+    traffic = Traffic(cluster_rates={name: profile.write_rate for name, profile in profiles.items()})
+    declared = Fleet(clusters=sale.build_specs(profiles, options.engine, is_setup=True), limits=SETUP_LIMITS)
+    with contextlib.ExitStack() as stack:
+        experiment = stack.enter_context(
+            run_experiment(directory, declared, fleet_options, traffic, print_line=lambda _: None)
+        )
+        if options.engine == "mysql":
+            sale.preload_mysql(experiment.fleet.client, ensure_application_account(directory), profiles)
+        elif not options.share_cores:
+            stack.enter_context(reserve_cores(experiment, sale.HOT_CLUSTER, sale.SALE_SIZE["replicas"] + 1))
+        experiment.apply(
+            replace(declared, clusters=sale.build_specs(profiles, options.engine), limits=FleetLimits())
+        )
+        wait_until_ready(experiment.fleet.client, options.timeout)
+        yield experiment
 
 
-def start_resize(experiment: Experiment, changes: dict[str, str], clone_budget: int | None) -> None:
-    fleet, fleet_file = experiment.fleet, format_fleet_file(changes, clone_budget, is_resized=True)
-    for name, spec in parse_fleet_file(fleet_file.encode()).clusters.items():
-        experiment.checker.record_spec(name, replicas=spec.replicas, ack_count=spec.ack_count, ack_floor=1)
-    path = fleet.directory / "resized.toml"
-    path.write_text(fleet_file)
-    duration = measure_duration(lambda: fleet.run_command("apply", str(path), "--all-at-once"))
-    print_figure("apply", f"{duration:.2f} s")
-    # A fleet file cannot name an instance, so each replacement is a request of its own.
-    for name in (name for name, change in changes.items() if change == "replace"):
-        fleet.client.call(api.REPLACE, api.ReplaceRequest(clusters=(name,), instance=f"{name}-2"))
+def inject_faults(experiment: Experiment, interval: float) -> set[str]:
+    """Return the clusters of the lost host. The host is silent, and stays so until the final check."""
+    for fault in (Kill("controller-1"), Pause("controller-2")):
+        time.sleep(interval)
+        with experiment.inject(fault):
+            time.sleep(CONTROLLER_FAULT_DURATION)
+    time.sleep(interval)
+    host = sale.choose_lost_host(statuses := experiment.fleet.get_statuses())
+    experiment.inject(Pause(f"host:{host}"))
+    return sale.list_host_clusters([*statuses, *experiment.fleet.get_statuses()], host)
+
+
+def start_rollout(experiment: Experiment, phase: str, size: Mapping[str, int]) -> sale.RolloutRecord:
+    experiment.begin_phase(phase)
+    for name in experiment.specs:
+        experiment.checker.record_spec(name, ack_floor=1, **size)
+    return sale.start_rollout(experiment.fleet.client, size)
+
+
+def run_growth(
+    experiment: Experiment, options: argparse.Namespace, profiles: Mapping[str, sale.Profile]
+) -> tuple[sale.RolloutRecord, set[str]]:
+    """Return the rollout's record and the clusters of the lost host."""
+    client, meter = experiment.fleet.client, UsageMeter(experiment.fleet)
+    growth = start_rollout(experiment, "growth", sale.SALE_SIZE)
+    with ThreadPoolExecutor() as executor:
+        interval = FAULT_INTERVAL_SHARE * growth.planned_seconds
+        faults = executor.submit(set if options.omit_faults else lambda: inject_faults(experiment, interval))
+        sale.follow_rollout(client, growth, options.timeout)
+        lost_clusters = faults.result()
+    experiment.begin_phase("sale")
+    memory = psutil.virtual_memory()
+    memory_size = (memory.total - memory.available) / 1024 / MIB
+    print_figure("during", f"{describe_usage(meter.read_core_counts())}; {memory_size:.0f} GiB")
+    bound = sale_report.compute_link_bound(growth.link_sizes, profiles, options.hosts, FleetLimits())
+    print_figure("growth", f"{sale_report.describe_rollout(growth)}; limit {bound:.0f} s")
+    clones = list(read_clones(client, growth.requested_at))
+    print_figure("clones", describe_clones(clones, options.hosts * FleetLimits().clones_per_host // 2))
+    end_times = read_end_times(client, growth.rollout.start_at)
+    print_figure("phases", describe_phases(end_times))
+    print_figure("time", sale_report.describe_activities(growth.activities, profiles))
+    print_figure(
+        "tail", sale_report.describe_tail(growth.activities, list(end_times), profiles, lost_clusters)
+    )
+    return growth, lost_clusters
+
+
+def report_verdict(verdict: Verdict, lost_clusters: set[str]) -> None:
+    latencies, other_clusters = verdict.latencies, verdict.latencies.keys() - lost_clusters
+    for phase in ("growth", "shrink"):
+        print_figure(f"{phase} 50/90/100%", sale_report.describe_latencies(latencies, phase, other_clusters))
+    print_figure("hot p50/p99/5 s/stall", sale_report.describe_hot_cluster(latencies))
+    stalls = [item.longest_stall for name in lost_clusters for item in latencies[name].values()]
+    print_figure(
+        "failed",
+        f"{sale_report.count_failed_writes(latencies, lost_clusters)} in {len(lost_clusters)} "
+        f"clusters of the lost host (stall {max(stalls, default=0):.1f} s), "
+        f"{sale_report.count_failed_writes(latencies, other_clusters)} elsewhere",
+    )
+    problems = [f"{item.cluster}: {item.message}" for item in verdict.report.violations] + verdict.problems
+    success_count = sum(cluster.success_count for cluster in verdict.report.clusters)
+    print_figure("checker", f"{len(problems)} problems in {success_count:,} writes")
+    for problem in problems[:1]:
+        print_figure("first", problem[:MAX_PROBLEM_LENGTH])
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
-    changes = assign_changes(options.clusters, ("grow",) if options.grow_all else tuple(CHANGES))
-    clone_budget = None if options.grow_all else options.clone_budget
-    clone_count = count_clones(changes)
-    # Each hop counts at two hosts. The use of the zones' budgets depends on the placement.
-    default_budget = min(FleetLimits().clones_per_fleet, options.hosts * FleetLimits().clones_per_host // 2)
-    fleet_file = format_fleet_file(changes, clone_budget, is_resized=False)
-    fleet_options = FleetOptions(
-        controller_count=3, host_count=options.hosts, store="etcd", admits_by_cpu=True
-    )
-    hot_rate = options.hot_rate or SIM_RATES[options.workload]
-    traffic = Traffic(
-        rate=options.other_rate, cluster_rates={HOT_CLUSTER: hot_rate}, workload=options.workload
-    )
-    with contextlib.ExitStack() as stack:
-        if options.grow_all:
-            stack.enter_context(mock.patch.object(layout, "ZONES", UNEVEN_ZONES))
-        experiment = stack.enter_context(
-            run_experiment(directory, fleet_file, fleet_options, traffic, print_line=lambda _: None)
-        )
-        if not options.share_cores:
-            _, (replicas, _) = CHANGES[changes[HOT_CLUSTER]]
-            stack.enter_context(reserve_cores(experiment, HOT_CLUSTER, max_instance_count=replicas + 1))
-        fleet = experiment.fleet
-        instance_count = len(fleet.list_instances())
-        print_figure("fleet", f"{len(changes)} clusters, {instance_count} instances, {options.hosts} hosts")
-        print_figure("status", measure_status(fleet))
+    profiles, started_at = plan_profiles(options), time.monotonic()
+    with start_fleet(options, profiles, directory) as experiment:
+        write_rate = sum(profile.write_rate for profile in profiles.values())
+        print_figure("set-up", f"{time.monotonic() - started_at:.0f} s; {write_rate:.0f} writes/s")
+        time.sleep(options.baseline_duration / 2)
         experiment.begin_phase("baseline")
-        meter = UsageMeter(fleet)
+        meter = UsageMeter(experiment.fleet)
         time.sleep(options.baseline_duration)
-        idle_cores = meter.read_core_counts()
-        print_figure("before the resize", describe_usage(idle_cores))
-
-        meter = UsageMeter(fleet)
-        experiment.begin_phase("resize")
-        started_at, unix_start_time = time.monotonic(), time.time()
-        try:
-            with sample_request_durations(fleet.client) as request_durations:
-                start_resize(experiment, changes, clone_budget)
-                if not options.omit_faults:
-                    inject_control_plane_faults(experiment)
-                wait_until_ready(fleet.client, RESIZE_TIMEOUT)
-                duration = time.monotonic() - started_at
-            experiment.begin_phase("after")
-        finally:
-            # These also explain a resize that did not finish.
-            cores = meter.read_core_counts()
-            print_figure("during the resize", describe_usage(cores))
-            print_figure("status requests", describe_durations(request_durations))
-            clones = list(read_clones(fleet.client, unix_start_time))
-            print_figure("clones", describe_clones(clones, clone_budget or default_budget))
-            print_figure("phases", describe_phases(read_end_times(fleet.client, unix_start_time)))
-        print_figure("resize", describe_resize(duration, clone_count, clone_budget or default_budget))
-        added_cores = sum(cores.get(kind, 0.0) - idle_cores.get(kind, 0.0) for kind in CONTROL_KINDS)
-        print_figure("CPU time for each clone", f"{added_cores * duration / clone_count:.2f} s")
-        time.sleep(options.baseline_duration)
+        print_figure("before", describe_usage(meter.read_core_counts()))
+        growth, lost_clusters = run_growth(experiment, options, profiles)
+        status_durations, is_complete = growth.status_durations, False
+        if growth.rollout.state == "completed":
+            time.sleep(SALE_DURATION)
+            shrink = start_rollout(experiment, "shrink", sale.NORMAL_SIZE)
+            sale.follow_rollout(experiment.fleet.client, shrink, options.timeout)
+            print_figure("shrink", sale_report.describe_rollout(shrink))
+            status_durations += shrink.status_durations
+            is_complete = shrink.rollout.state == "completed"
+        print_figure("status", sale_report.describe_status_durations(status_durations))
         experiment.begin_phase("check")
-        if orphans := find_orphans(fleet):
-            experiment.problems.append(f"orphan processes: {sorted(orphans)}")
         verdict = experiment.finish()
+    report_verdict(verdict, lost_clusters)
+    return verdict.is_ok and is_complete
 
-    baseline, resize, after = (
-        verdict.latencies[HOT_CLUSTER][phase] for phase in ("baseline", "resize", "after")
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Defaults by engine: {ENGINE_DEFAULTS}")
+    parser.add_argument("--engine", choices=ENGINE_DEFAULTS, default="sim")
+    parser.add_argument("--clusters", type=int, help="number of clusters")
+    parser.add_argument("--hosts", type=int, help="number of agents, in three zones")
+    parser.add_argument("--size", type=float, help="mean MiB of a cluster's data")
+    parser.add_argument("--clone-rate", type=float, help="max_clone_rate in MiB/s")
+    parser.add_argument("--hot-rate", type=float, help="writes/s on the hot cluster")
+    parser.add_argument("--other-rate", type=float, default=600, help="writes/s on the others, by Zipf's law")
+    parser.add_argument("--min-rate", type=float, default=3, help="writes/s that every cluster has at least")
+    parser.add_argument("--baseline-duration", type=float, default=40, help="seconds")
+    parser.add_argument("--timeout", type=float, default=900, help="seconds for each rollout")
+    parser.add_argument(
+        "--share-cores",
+        action="store_true",
+        help="reserve no cores for the hot cluster and the load",
     )
-    failed_count = sum(
-        summary.failed_count for phases in verdict.latencies.values() for summary in phases.values()
-    )
-    print_figure("hot baseline", baseline.describe())
-    print_figure("hot resize", f"{resize.describe()}; p99 ratio {resize.p99 / baseline.p99:.2f}")
-    print_figure("hot at its new size", after.describe())
-    print_figure("busy clusters", describe_busy_clusters(verdict.latencies, options.baseline_duration))
-    print_figure("failed writes in the fleet", str(failed_count))
-    print(verdict.report.describe(), *verdict.problems, sep="\n")
-    return verdict.is_ok
+    parser.add_argument("--ignore-cpu", action="store_true", help="admit clones however busy the machine is")
+    parser.add_argument("--omit-faults", action="store_true", help="fail no controller or host")
+    parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
+    parser.set_defaults(**ENGINE_DEFAULTS[parser.parse_args().engine])
+    return parser.parse_args()
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
-    parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
-    parser.add_argument("--hosts", type=int, default=40, help="number of agents")
-    parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
-    parser.add_argument(
-        "--grow-all", action="store_true", help="grow every cluster, with default budgets and zones of 5:3:2"
-    )
-    parser.add_argument("--workload", choices=SIM_RATES, default="production")
-    parser.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
-    parser.add_argument(
-        "--other-rate", type=float, default=2000, help="writes/s on the others in all, by Zipf's law"
-    )
-    parser.add_argument("--baseline-duration", type=float, default=20, help="seconds")
-    parser.add_argument(
-        "--share-cores", action="store_true", help="reserve no cores for the hot cluster and the load"
-    )
-    parser.add_argument("--omit-faults", action="store_true", help="fail no controller or store member")
-    parser.add_argument("--dir", type=Path, help="an empty directory in which the logs are kept")
-    options = parser.parse_args()
+    options = parse_options()
     with open_fleet_directory(options.dir) as directory:
         return 0 if run_benchmark(options, directory) else 1
 

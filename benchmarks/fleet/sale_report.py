@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from ackctl.config.limits import FleetLimits
 from ackctl.lab.load import LatencySummary
+from benchmarks.fleet.phase_times import TAIL_SHARE, describe_distribution
 from benchmarks.fleet.sale import HOT_CLUSTER, NORMAL_SIZE, SALE_SIZE, Profile, RolloutRecord
 
 Latencies = Mapping[str, Mapping[str, LatencySummary]]
@@ -62,10 +63,26 @@ def describe_activities(activities: Sequence[Mapping[str, str]], clusters: Colle
     return ", ".join(f"{activity} {share:.0%}" for activity, share in shares if share >= MIN_ACTIVITY_SHARE)
 
 
-def _describe_distribution(values: Sequence[float], scale: float = 1.0, digits: int = 0) -> str:
-    ordered = sorted(values)
-    ranks = (math.ceil(share * len(ordered)) - 1 for share in (0.5, 0.9, 1))
-    return "/".join(f"{scale * ordered[rank]:.{digits}f}" for rank in ranks)
+def describe_tail(
+    activities: Sequence[Mapping[str, str]],
+    completion_order: Sequence[str],
+    profiles: Mapping[str, Profile],
+    lost_clusters: Collection[str],
+) -> str:
+    """Describe the last tenth of `completion_order`, and what it did after the others had finished."""
+    tail = completion_order[math.ceil(TAIL_SHARE * len(completion_order)) :]
+    if not tail:
+        return "none"
+
+    def compute_clone_duration(names: Collection[str]) -> float:
+        return statistics.mean(profiles[name].data_size / profiles[name].clone_rate for name in names)
+
+    last_polls = [poll for poll in activities if len(poll.keys() & set(tail)) < len(tail)]
+    return (
+        f"{sum(name in lost_clusters for name in tail)} of {len(tail)} on the lost host, "
+        f"size {compute_clone_duration(tail) / compute_clone_duration(profiles):.2f} x, last {tail[-1]}; "
+        + describe_activities(last_polls, tail)
+    )
 
 
 def describe_latencies(latencies: Latencies, phase: str, clusters: Collection[str]) -> str:
@@ -79,12 +96,12 @@ def describe_latencies(latencies: Latencies, phase: str, clusters: Collection[st
         return "none"
     ratios = [after.p99 / before.p99 for before, after in pairs]
     return (
-        f"ratio {_describe_distribution(ratios, digits=2)}, "
+        f"ratio {describe_distribution(ratios, digits=2)}, "
         f"{sum(ratio >= MAX_P99_RATIO for ratio in ratios)} of {len(pairs)} over {MAX_P99_RATIO:g}; "
-        f"p99 {_describe_distribution([before.p99 for before, _ in pairs], 1000, 1)} to "
-        f"{_describe_distribution([after.p99 for _, after in pairs], 1000, 1)} ms; "
-        f"5 s {_describe_distribution([after.worst_window_p99 for _, after in pairs], 1000)}; "
-        f"stall {_describe_distribution([after.longest_stall for _, after in pairs], 1000)}; "
+        f"p99 {describe_distribution([before.p99 for before, _ in pairs], 1000, 1)} to "
+        f"{describe_distribution([after.p99 for _, after in pairs], 1000, 1)} ms; "
+        f"5 s {describe_distribution([after.worst_window_p99 for _, after in pairs], 1000)}; "
+        f"stall {describe_distribution([after.longest_stall for _, after in pairs], 1000)}; "
         f"{sum(after.failed_count for _, after in pairs)} failed"
     )
 
