@@ -1,6 +1,8 @@
 """Rules for all tests, and shared fixtures. Imports of ackctl are local, to keep collection fast."""
 
 import contextlib
+import gc
+import os
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -14,6 +16,22 @@ if TYPE_CHECKING:
     from ackctl.lab.fleet import LocalFleet
 
 pytest_plugins = ["tests.support.schedule", "tests.support.s3_server"]
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    """Give each xdist worker its own session, as each server has.
+
+    Linux divides a busy CPU equally between sessions (autogroups). In one session, all tests and their
+    commands together would get the share of one server.
+    """
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
+def pytest_collection_finish() -> None:
+    """Each full garbage collection would pause the event loop to scan every collected test and module."""
+    gc.collect()
+    gc.freeze()
 
 
 def pytest_itemcollected(item: pytest.Item) -> None:

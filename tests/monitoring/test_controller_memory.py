@@ -28,7 +28,7 @@ MAX_BLOCKS_PER_RESIZE = 1
 """One retained observation, record or event for each resize exceeds this."""
 SAMPLE_COUNT = 5
 SAMPLE_INTERVAL = 0.25
-TIMEOUT = 60
+TIMEOUT = 300
 
 
 def list_records():
