@@ -58,6 +58,7 @@ UNBATCHABLE_SCRIPTS = {
 @pytest.fixture(autouse=True)
 def retry_at_once(monkeypatch):
     monkeypatch.setattr(runner, "MIN_RETRY_DELAY", 0.0)
+    monkeypatch.setattr(runner, "MIN_TIMEOUT_RETRY_DELAY", 0.0)
 
 
 async def test_batches_leave_the_same_data_as_the_native_applier(series_cluster):

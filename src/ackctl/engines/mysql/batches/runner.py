@@ -34,6 +34,8 @@ from ackctl.protocol.node.engine_status import EngineStatus
 from ackctl.transport.addresses import format_address
 
 WORKER_COMMAND = (sys.executable, "-m", "ackctl.engines.mysql.batches")
+START_TIMEOUT = 30.0
+"""Seconds until the first report. A busy host delays the worker's imports, and MySQL applies meanwhile."""
 REPORT_TIMEOUT = 4.0
 MIN_USEFUL_DURATION = 5.0
 """Seconds. A shorter run of batches gains less than its two changes of the applier cost."""
@@ -68,9 +70,10 @@ class _Worker:
 
     async def _read_reports(self) -> None:
         assert self._process.stdout is not None
+        timeout = START_TIMEOUT
         with contextlib.suppress(ValueError, msgspec.DecodeError, TimeoutError):
-            while line := await asyncio.wait_for(self._process.stdout.readline(), REPORT_TIMEOUT):
-                self.report = msgspec.json.decode(line, type=Report)
+            while line := await asyncio.wait_for(self._process.stdout.readline(), timeout):
+                self.report, timeout = msgspec.json.decode(line, type=Report), REPORT_TIMEOUT
         if self.report is None or self.report.end_cause is None:
             self.report = Report(end_cause="the batch worker exited or stopped answering")
 
