@@ -1,14 +1,14 @@
 """A pytest plugin that orders and selects tests by their recorded durations."""
 
 import json
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
 
 DURATIONS_PATH = Path(__file__).parents[1] / "durations.json"
 MIN_RECORDED_SECONDS = 5
-MIN_LONG_SECONDS = 90
-"""Sorting the shorter tests too would start MySQL in every worker at once."""
+UNRECORDED_SECONDS = 3
 QUICK_DIRECTORIES = {"agent", "checker", "config", "protocol", "sim", "store", "transport"}
 
 
@@ -30,8 +30,24 @@ def get_function_id(node_id):
     return node_id.partition("[")[0]
 
 
+def interleave_groups(items, get_group, get_seconds):
+    """Spread the duration of each group evenly over the result. Each group starts with its longest items."""
+    groups, positions = defaultdict(list), {}
+    for item in sorted(items, key=get_seconds, reverse=True):
+        groups[get_group(item)].append(item)
+    for group in groups.values():
+        elapsed_seconds, total_seconds = 0, sum(map(get_seconds, group))
+        for item in group:
+            positions[item] = (elapsed_seconds + get_seconds(item) / 2) / total_seconds
+            elapsed_seconds += get_seconds(item)
+    return sorted(items, key=positions.get)
+
+
 def pytest_collection_modifyitems(config, items):
-    """Run the longest tests first and the quick ones last, so that all workers finish together."""
+    """Keep the CPU load constant, and run the quick tests last, so that all workers finish together.
+
+    A MySQL fleet uses about two cores, so one in every worker would saturate the machine.
+    """
     durations = json.loads(DURATIONS_PATH.read_text())
 
     def is_quick(item):
@@ -39,14 +55,20 @@ def pytest_collection_modifyitems(config, items):
         starts_fleet = {"start_fleet", "start_scenario", "mysqld_path"} & set(item.fixturenames)
         return not (starts_servers or starts_fleet or get_function_id(item.nodeid) in durations)
 
-    def get_rank(item):
-        seconds = durations.get(get_function_id(item.nodeid), 0)
-        return -seconds if seconds >= MIN_LONG_SECONDS else item.path.parent.name in QUICK_DIRECTORIES
+    def get_seconds(item):
+        return durations.get(get_function_id(item.nodeid), UNRECORDED_SECONDS)
+
+    def get_group(item):
+        return item.path.parent, item.get_closest_marker("mysql") is None
+
+    def is_last(item):
+        return item.path.parent.name in QUICK_DIRECTORIES and get_function_id(item.nodeid) not in durations
 
     if config.getoption("quick"):
         config.hook.pytest_deselected(items=[item for item in items if not is_quick(item)])
         items[:] = filter(is_quick, items)
-    items.sort(key=get_rank)
+    first_items = [item for item in items if not is_last(item)]
+    items[:] = [*interleave_groups(first_items, get_group, get_seconds), *filter(is_last, items)]
 
 
 class DurationRecorder:
