@@ -9,7 +9,7 @@ from ackctl.lab import faults
 from ackctl.lab.waiting import wait_until
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.timeouts import TIMEOUTS
-from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT, assert_throughout
+from tests.support.scenario import CLUSTER, SHORT_DRAIN_TIMEOUT, SUCCESS, TIMEOUT, assert_throughout
 
 
 def wait_for_promotion(scenario):
@@ -28,7 +28,9 @@ def check_promotion_waits_for(scenario, holders):
 
 
 def test_03_no_promotion_while_the_holders_are_being_removed_and_cut_off(start_scenario):
-    with start_scenario(replicas=4, ack_count=2, ack_floor=2, host_count=6) as scenario:
+    with start_scenario(
+        replicas=4, ack_count=2, ack_floor=2, host_count=6, drain_timeout=SHORT_DRAIN_TIMEOUT
+    ) as scenario:
         holders, others = scenario.replicas[:2], scenario.replicas[2:]
         scenario.inject(faults.Partition(others, peers=scenario.primary))
         scenario.wait_for_writes(100)
@@ -174,7 +176,7 @@ def test_primary_that_only_the_controller_has_lost_is_not_failed_over(start_scen
 
 
 def test_primary_is_replaced_through_a_switchover(start_scenario):
-    with start_scenario() as scenario:
+    with start_scenario(drain_timeout=SHORT_DRAIN_TIMEOUT) as scenario:
         scenario.fleet.run_command("replace", CLUSTER, scenario.primary, "--wait")
         status = scenario.wait_until_ready()
         assert len(status.instances) == 3

@@ -10,7 +10,7 @@ from ackctl.lab.waiting import wait_until
 from tests.cli.test_guides import read_blocks
 from tests.scenarios.test_bases import DATA_SIZE, follow_clone, load_random_data, start_partial_clone
 from tests.support.encryption import decrypt_export, find_files_with_text
-from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
+from tests.support.scenario import CLUSTER, SHORT_DRAIN_TIMEOUT, SUCCESS, TIMEOUT
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -138,7 +138,7 @@ def test_errant_row_is_only_in_the_encrypted_export(start_scenario):
 
 
 def test_existing_cluster_is_encrypted_by_the_steps_of_the_guide(start_scenario):
-    with start_scenario(host_count=4) as scenario:
+    with start_scenario(host_count=4, drain_timeout=SHORT_DRAIN_TIMEOUT) as scenario:
         scenario.run_as_root(scenario.primary, "CREATE TABLE app.payments (card CHAR(32) PRIMARY KEY)")
         scenario.declare(mysql={"encryption": True})
         scenario.fleet.run_command("restart", CLUSTER, "--wait")

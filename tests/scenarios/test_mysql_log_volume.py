@@ -20,7 +20,7 @@ from tests.scenarios.test_bases import follow_clone, load_random_data, start_par
 from tests.scenarios.test_decommission import release_cluster
 from tests.scenarios.test_rollback import isolate_other_replica
 from tests.support.encryption import decrypt_export, find_files_with_text
-from tests.support.scenario import CLUSTER, SUCCESS, TIMEOUT
+from tests.support.scenario import CLUSTER, SHORT_DRAIN_TIMEOUT, SUCCESS, TIMEOUT
 
 pytestmark = [pytest.mark.mysql, pytest.mark.parametrize("engine", ["mysql"])]
 
@@ -221,7 +221,9 @@ def test_copied_log_volume_ends_the_continuity(volume, start_scenario):
 
 def test_changed_paths_apply_only_to_new_instances(volume, start_scenario):
     options = {"log_bin": "../logs/binlog", "innodb_log_group_home_dir": "../logs"}
-    with start_scenario(host_count=4, mysql={"options": options}) as scenario:
+    with start_scenario(
+        host_count=4, drain_timeout=SHORT_DRAIN_TIMEOUT, mysql={"options": options}
+    ) as scenario:
         restarted, replaced = scenario.replicas
         paths, directory = scenario.run_as_root(restarted, PATH_QUERY), get_log_directory(scenario, replaced)
         assert directory == scenario.fleet.get_instance(replaced).directory / "logs"

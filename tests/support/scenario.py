@@ -24,6 +24,11 @@ from tests.support.statements import run_as_administrator
 CLUSTER = "payments"
 TIMEOUT = 180.0
 SUCCESS = "OK"
+SHORT_DRAIN_TIMEOUT = "10s"
+"""The load's readers delay the stop of a former MySQL primary for all of drain_timeout, by default 60 s.
+
+A much shorter one would block a switchover that meets a slow write.
+"""
 
 
 class Scenario:
