@@ -6,7 +6,7 @@ import redis
 
 from ackctl.lab import faults
 from ackctl.transport.addresses import parse_address
-from tests.support.scenario import CLUSTER, SUCCESS
+from tests.support.scenario import CLUSTER, SHORT_DRAIN_TIMEOUT, SUCCESS
 
 
 def get_table(scenario):
@@ -74,8 +74,7 @@ def test_replacement_clones_neither_the_replaced_copy_nor_its_clone(start_scenar
 
 
 def test_replacement_of_the_primary_does_not_promote_wrong_rows(start_scenario):
-    # The load's idle connections would keep the former primary for the whole default drain_timeout.
-    with start_scenario(host_count=6, drain_timeout="2s") as scenario:
+    with start_scenario(host_count=6, drain_timeout=SHORT_DRAIN_TIMEOUT) as scenario:
         wrong = scenario.replicas[0]
         change_row(scenario, wrong)
         scenario.fleet.run_command("replace", CLUSTER, scenario.primary, "--wait")
