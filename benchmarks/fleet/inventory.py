@@ -5,8 +5,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-Role = Literal["controller", "database", "hot", "load"]
-"""A controller's machine also has an etcd member. A `hot` one has one instance of the hot cluster."""
+Role = Literal["controller", "database", "load"]
+"""A controller's machine also has an etcd member."""
 
 
 class Machine(NamedTuple):

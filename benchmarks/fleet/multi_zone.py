@@ -1,254 +1,202 @@
-"""The fleet resize on a deployed fleet. docs/development/multi-zone.md has the procedure."""
+"""The night before a sale on a deployed MySQL fleet. docs/development/multi-zone.md has the procedure."""
 
 import argparse
-import contextlib
 import sys
 import time
-from collections import Counter
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from ackctl.api import types as api
-from ackctl.api.client import ApiError, Client, read_client_settings
-from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.api.client import Client, read_client_settings
+from ackctl.config.limits import FleetLimits
 from ackctl.config.spec import ClusterSpec, HostSpec
 from ackctl.lab.fleet import declare_new_fleet
-from ackctl.lab.load import ClusterLoad, distribute_rate
+from ackctl.lab.load import ClusterLoad
 from ackctl.lab.local.mysql import reduce_footprint
 from ackctl.lab.open_files import raise_open_file_limit
-from ackctl.lab.verdict import Phase
-from ackctl.lab.waiting import wait_until
-from benchmarks.deployment import SIM_RATES
-from benchmarks.fleet import remote_load
-from benchmarks.fleet.clone_log import describe_clones, read_clones
+from ackctl.lab.verdict import Phase, summarize_phases
+from benchmarks.fleet import remote_load, sale, sale_report
+from benchmarks.fleet.clone_log import read_clones
 from benchmarks.fleet.inventory import list_hosts, read_inventory
 from benchmarks.fleet.measurement import MIB, measure_duration, print_figure, wait_until_ready
-from benchmarks.fleet.phase_times import describe_phases, read_end_times
-from benchmarks.fleet.resize import (
-    CHANGES,
-    HOT_CLUSTER,
-    RESIZE_TIMEOUT,
-    assign_changes,
-    count_clones,
-    describe_durations,
-    describe_resize,
-    format_fleet_file,
-)
+from benchmarks.fleet.multi_zone_report import LoadResult, ResizeResult
+from benchmarks.fleet.phase_times import read_end_times
 from benchmarks.start_host import PORTS
 
-MYSQL_PREFIX = "mysql-"
-MYSQL_CHANGES = ("grow", "shrink", "replace", "raise-k")
-"""`lower-k` starts at K=3, which MySQL clusters do not support."""
-MYSQL_CLONE_RATE = 10 * MIB // 8
-"""An empty server compresses so well that its donor reads at 8 times the cap, for about 9 s."""
-HOT_CONNECTION_COUNT = 2048
-"""Each connection has one write in flight, so this many allow a latency of 100 ms at 20,000 writes/s."""
-REPLACE_AFTER = 45.0
-STATUS_INTERVAL = 2.0
-SLOT_COUNTS = {"database": 100, "hot": 1}
-BASELINE_DURATION = 20.0
+SLOT_COUNT = 100
+SETUP_LIMITS = FleetLimits(clones_per_host=4, clones_per_zone=256, clones_per_fleet=512)
+SERVER_OPTIONS = {"innodb_io_capacity": "200", "replica_parallel_workers": "4"}
+"""The default capacity hides a resize behind the page cleaner's stalls. Each worker costs 9 MB."""
+HOT_CONNECTION_COUNT = 128
 
 
-def assign_all_changes(options: argparse.Namespace) -> dict[str, str]:
-    mysql_changes = [MYSQL_CHANGES[index % len(MYSQL_CHANGES)] for index in range(options.mysql_clusters)]
-    return assign_changes(options.clusters) | {
-        f"{MYSQL_PREFIX}{change}{index}": change for index, change in enumerate(mysql_changes)
-    }
-
-
-def build_fleet(options: argparse.Namespace, *, is_resized: bool) -> Fleet:
-    """Alternate groups of clusters, each with every kind of change, have `cross_zone_acks`."""
-    text = format_fleet_file(assign_all_changes(options), options.clone_budget, is_resized=is_resized)
-    fleet = parse_fleet_file(text.encode())
-    specs = {}
-    for index, (name, sim_spec) in enumerate(fleet.clusters.items()):
-        spec = replace(sim_spec, replace_after=REPLACE_AFTER, cross_zone_acks=index // len(CHANGES) % 2 == 0)
-        if name.startswith(MYSQL_PREFIX):
-            spec = replace(spec, engine="mysql", sim=type(spec.sim)(), max_clone_rate=MYSQL_CLONE_RATE)
-        specs[name] = reduce_footprint(spec)
-    return replace(fleet, clusters=specs)
-
-
-def place_hot_cluster(client: Client, spec: ClusterSpec, hot_hosts: Sequence[str]) -> None:
-    """Declare the hot cluster while every other host is cordoned, because placement has no host affinity."""
-    all_hosts = tuple(host.name for host in client.call(api.FLEET, api.Request()).hosts)
-    client.call(api.CORDON, api.HostsRequest(hosts=all_hosts))
-    client.call(api.UNCORDON, api.HostsRequest(hosts=tuple(hot_hosts)))
-    client.call(api.APPLY, api.ApplyRequest(clusters={HOT_CLUSTER: spec}))
-
-    def list_used_hosts() -> set[str]:
-        (status,) = client.call(api.STATUS, api.Selection(clusters=(HOT_CLUSTER,))).clusters
-        return {instance.host for instance in status.instances}
-
-    wait_until(
-        lambda: len(list_used_hosts()) == spec.replicas + 1,
-        f"{spec.replicas + 1} instances of {HOT_CLUSTER} on {list(hot_hosts)}",
-        RESIZE_TIMEOUT,
+def plan_profiles(options: argparse.Namespace) -> dict[str, sale.Profile]:
+    return sale.plan_profiles(
+        options.clusters,
+        mean_size=round(options.size * MIB),
+        clone_rate=round(options.clone_rate * MIB),
+        hot_rate=options.hot_rate,
+        other_rate=options.other_rate,
+        min_rate=options.min_rate,
     )
-    # A used host has no free slot for other clusters, and stays available for the hot cluster's rebuilds.
-    spare_hosts = set(hot_hosts) - list_used_hosts()
-    client.call(api.UNCORDON, api.HostsRequest(hosts=all_hosts))
-    if spare_hosts:
-        client.call(api.CORDON, api.HostsRequest(hosts=tuple(spare_hosts)))
 
 
-def apply_fleet(client: Client, fleet: Fleet, hot_hosts: Sequence[str]) -> None:
-    if hot_hosts:
-        place_hot_cluster(client, fleet.clusters[HOT_CLUSTER], hot_hosts)
-    request = api.ApplyRequest(clusters=fleet.clusters, limits=fleet.limits)
-    print_figure("apply", f"{measure_duration(lambda: client.call(api.APPLY, request)):.2f} s")
+def build_specs(options: argparse.Namespace, *, is_setup: bool = False) -> dict[str, ClusterSpec]:
+    specs = {}
+    for name, spec in sale.build_specs(plan_profiles(options), "mysql", is_setup=is_setup).items():
+        server_options = SERVER_OPTIONS | dict(options.server_options)
+        if name == sale.HOT_CLUSTER:
+            server_options |= dict(options.hot_options)
+        specs[name] = reduce_footprint(replace(spec, mysql=replace(spec.mysql, options=server_options)))
+    return specs
 
 
 def create_clusters(client: Client, options: argparse.Namespace) -> bool:
-    """After a resize, this restores the initial sizes."""
+    def apply_specs(limits: FleetLimits, *, is_setup: bool) -> None:
+        request = api.ApplyRequest(clusters=build_specs(options, is_setup=is_setup), limits=limits)
+        client.call(api.APPLY, request)
+        wait_until_ready(client, options.timeout)
+
     hosts = {
-        host: HostSpec(address=f"{host}:{PORTS['agent']}", zone=zone, slots=SLOT_COUNTS[role])
+        host: HostSpec(address=f"{host}:{PORTS['agent']}", zone=zone, slots=SLOT_COUNT)
         for host, zone, role in options.inventory
-        if role in SLOT_COUNTS
+        if role == "database"
     }
     declare_new_fleet(client, hosts)
-    fleet, started_at = build_fleet(options, is_resized=False), time.monotonic()
-    # Placement counts slots, so only empty hosts get equal numbers of the far larger MySQL instances.
-    large_clusters = {
-        name: spec for name, spec in fleet.clusters.items() if spec.engine == "mysql" or name == HOT_CLUSTER
-    }
-    for clusters in (large_clusters, fleet.clusters):
-        apply_fleet(client, replace(fleet, clusters=clusters), list_hosts(options.inventory, "hot"))
-        wait_until_ready(client, RESIZE_TIMEOUT)
-    print_figure("creation", f"{time.monotonic() - started_at:.0f} s")
+    print_figure("creation", f"{measure_duration(lambda: apply_specs(SETUP_LIMITS, is_setup=True)):.0f} s")
+    account, started_at = read_client_settings(options.config).mysql, time.monotonic()
+    assert account, "start_machine writes the application's account"
+    sale.preload_mysql(client, account, plan_profiles(options))
+    apply_specs(FleetLimits(), is_setup=False)
+    print_figure("preload", f"{time.monotonic() - started_at:.0f} s")
+    print_figure("host to lose", sale.choose_lost_host(client.call(api.STATUS, api.Selection()).clusters))
     return True
-
-
-def plan_replacements(client: Client, options: argparse.Namespace) -> list[api.ReplaceRequest]:
-    changes = assign_all_changes(options)
-    return [
-        api.ReplaceRequest(
-            clusters=(status.name,),
-            instance=next(instance.name for instance in status.instances if instance.role == "replica"),
-        )
-        for status in client.call(api.STATUS, api.Selection()).clusters
-        if changes[status.name] == "replace"
-    ]
-
-
-def wait_for_resize(client: Client, options: argparse.Namespace) -> tuple[float, list[float]]:
-    """Print the fleet's states until the last phase has begun and every cluster is ready.
-
-    Return the seconds after which the fleet became ready for the last time, and each request's duration.
-    """
-    last_phase_offset = max((float(offset) for offset, _ in options.phases), default=0)
-    ready_offset, request_durations = None, []
-    while (offset := time.time() - options.start_time) < last_phase_offset + RESIZE_TIMEOUT:
-        with contextlib.suppress(ApiError):
-            statuses = client.call(api.STATUS, api.Selection()).clusters
-            request_durations.append(time.time() - options.start_time - offset)
-            counts = Counter(f"{status.state} {status.reason_code}".strip() for status in statuses)
-            print_figure(
-                f"{offset:.0f} s", ", ".join(f"{count} {key}" for key, count in counts.most_common())
-            )
-            is_ready = all(status.state == "ready" for status in statuses)
-            ready_offset = (ready_offset or offset) if is_ready else None
-            if ready_offset and offset > last_phase_offset:
-                return ready_offset, request_durations
-        time.sleep(STATUS_INTERVAL)
-    raise TimeoutError(f"some clusters are not ready after {offset:.0f} s")
 
 
 def resize_clusters(client: Client, options: argparse.Namespace) -> bool:
-    fleet, replace_requests = build_fleet(options, is_resized=True), plan_replacements(client, options)
-    time.sleep(options.start_time - time.time())
-    apply_fleet(client, fleet, list_hosts(options.inventory, "hot"))
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda request: client.call(api.REPLACE, request), replace_requests))
-    duration, request_durations = wait_for_resize(client, options)
-    print_figure("status requests", describe_durations(request_durations))
-    clones = list(read_clones(client, options.start_time))
-    print_figure("clones", describe_clones(clones, options.clone_budget))
-    print_figure("phases", describe_phases(read_end_times(client, options.start_time)))
-    clone_count = count_clones(assign_all_changes(options))
-    print_figure("resize", describe_resize(duration, clone_count, options.clone_budget))
-    return True
+    time.sleep(max(0.0, options.start_time - time.time()))
+    statuses = client.call(api.STATUS, api.Selection()).clusters
+    growth = sale.start_rollout(client, sale.SALE_SIZE)
+    print_figure("plan", f"{growth.planned_seconds:.0f} s")
+    sale.follow_rollout(client, growth, options.timeout)
+    print_figure("growth", sale_report.describe_rollout(growth))
+    result = ResizeResult(
+        start_time=options.start_time,
+        baseline_duration=options.baseline_duration,
+        profiles=plan_profiles(options),
+        data_sizes={status.name: min(item.data_size for item in status.instances) for status in statuses},
+        growth=growth,
+        clones=list(read_clones(client, growth.requested_at)),
+        end_times=read_end_times(client, growth.rollout.start_at),
+    )
+    options.output.write_bytes(msgspec.msgpack.encode(result))
+    if growth.rollout.state != "completed":
+        return False
+    time.sleep(options.baseline_duration)
+    result.shrink = sale.start_rollout(client, sale.NORMAL_SIZE)
+    sale.follow_rollout(client, result.shrink, options.timeout)
+    print_figure("shrink", sale_report.describe_rollout(result.shrink))
+    options.output.write_bytes(msgspec.msgpack.encode(result))
+    return result.shrink.rollout.state == "completed"
 
 
-def plan_loads(options: argparse.Namespace, fleet: Fleet) -> list[ClusterLoad]:
+def plan_loads(options: argparse.Namespace) -> list[ClusterLoad]:
     """The first load machine has the hot cluster. The others, if there are any, share the rest."""
     load_hosts = list_hosts(options.inventory, "load")
     if options.host not in load_hosts:
         sys.exit(f"--host={options.host} is not one of the load machines {load_hosts}")
     account = read_client_settings(options.config).mysql
-    names = [name for name, spec in fleet.clusters.items() if spec.engine == "sim" and name != HOT_CLUSTER]
-    loads = list(map(ClusterLoad, names, distribute_rate(options.other_rate, len(names))))
-    loads += [
-        ClusterLoad(name, options.mysql_rate, engine="mysql", mysql_account=account)
-        for name, spec in fleet.clusters.items()
-        if spec.engine == "mysql"
-    ]
-    loads = [replace(load, workload=options.workload) for load in loads]
+    hot_load, *loads = (
+        ClusterLoad(name, profile.write_rate, engine="mysql", mysql_account=account)
+        for name, profile in plan_profiles(options).items()
+    )
     if index := load_hosts.index(options.host):
         return loads[index - 1 :: len(load_hosts) - 1]
-    hot_rate = options.hot_rate or SIM_RATES[options.workload]
-    hot_load = ClusterLoad(
-        HOT_CLUSTER, hot_rate, connection_count=HOT_CONNECTION_COUNT, workload=options.workload
-    )
-    return [hot_load, *(loads if len(load_hosts) == 1 else [])]
+    return [
+        replace(hot_load, connection_count=HOT_CONNECTION_COUNT),
+        *(loads if len(load_hosts) == 1 else []),
+    ]
+
+
+def read_phases(client: Client, options: argparse.Namespace) -> list[Phase]:
+    """Return the phases that have begun. `control` is a second baseline, whose ratio shows the noise."""
+    start_time, duration = options.start_time, options.baseline_duration
+    times = [start_time - 2 * duration, start_time - duration, start_time]
+    rollouts = client.call(api.ROLLOUTS, api.RolloutsRequest()).rollouts
+    own_rollouts = (item for item in rollouts if item.created_at > start_time - duration)
+    for index, rollout in enumerate(sorted(own_rollouts, key=lambda item: item.created_at)):
+        times += [rollout.created_at] if index else []
+        times += [rollout.ready_at] if rollout.ready_at else []
+    names = ("control", "baseline", "growth", "sale", "shrink", "check")
+    offset = time.monotonic() - time.time()
+    return [Phase(name, unix_time + offset) for name, unix_time in zip(names, times, strict=False)]
 
 
 def load_clusters(client: Client, options: argparse.Namespace) -> bool:
     raise_open_file_limit()
-    fleet = build_fleet(options, is_resized=True)
-    loads = plan_loads(options, fleet)
-    offsets = [(-BASELINE_DURATION, "baseline"), (0, "resize"), *options.phases]
-    started_at = options.start_time - time.time() + time.monotonic()
-    phases = [Phase(name, started_at + float(offset)) for offset, name in offsets]
+    loads = plan_loads(options)
     directory = remote_load.InstanceDirectory(client, [load.cluster for load in loads])
 
     def is_finished() -> bool:
-        elapsed = time.monotonic() - phases[-1].started_at
-        return elapsed > RESIZE_TIMEOUT or (
-            elapsed > BASELINE_DURATION and client.call(api.WAIT, api.WaitRequest(timeout=0)).is_ready
+        return time.time() > options.start_time + 2 * options.timeout or (
+            read_phases(client, options)[-1].name == "check"
+            and client.call(api.WAIT, api.WaitRequest(timeout=0)).is_ready
         )
 
     histories = remote_load.run_load(directory, loads, options.dir, is_finished)
-    is_ok = remote_load.check_histories(directory, histories, fleet.clusters)
-    remote_load.report_latencies(histories, phases, options.dir / "latencies.json")
-    return is_ok
+    result = LoadResult(
+        latencies=summarize_phases(read_phases(client, options), time.monotonic(), histories),
+        hosts=directory.hosts_by_cluster,
+    )
+    options.output.write_bytes(msgspec.msgpack.encode(result))
+    result.success_count, result.violations = remote_load.check_histories(
+        directory, histories, build_specs(options)
+    )
+    options.output.write_bytes(msgspec.msgpack.encode(result))
+    return not result.violations
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
     parser.add_argument(
         "inventory", type=lambda text: read_inventory(Path(text)), help="lines of `HOST ZONE ROLE`"
     )
     parser.add_argument("--config", type=Path, required=True, help="client settings")
-    parser.add_argument("--clusters", type=int, default=400, help="number of simulator clusters")
-    parser.add_argument("--mysql-clusters", type=int, default=8, help="number of MySQL clusters")
-    parser.add_argument("--clone-budget", type=int, default=24, help="clones_per_fleet")
-    schedule = argparse.ArgumentParser(add_help=False)
-    schedule.add_argument("--start-time", type=float, required=True, help="Unix time of the resize")
-    schedule.add_argument(
-        "--phase",
-        nargs=2,
-        action="append",
-        default=[],
-        dest="phases",
-        metavar=("SECONDS", "NAME"),
-        help="a fault begins or ends this long after --start-time; repeat it in order",
+    parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
+    parser.add_argument("--size", type=float, default=100, help="mean MiB of a cluster's data")
+    parser.add_argument("--clone-rate", type=float, default=2, help="max_clone_rate in MiB/s")
+    parser.add_argument("--hot-rate", type=float, default=500, help="writes/s on the hot cluster")
+    parser.add_argument(
+        "--other-rate", type=float, default=1500, help="writes/s on the others, by Zipf's law"
     )
+    parser.add_argument("--min-rate", type=float, default=15, help="writes/s that every cluster has at least")
+    parser.add_argument("--baseline-duration", type=float, default=60, help="seconds; also of the sale")
+    parser.add_argument("--timeout", type=float, default=900, help="seconds for each rollout")
+    for flag, scope in (("--server-option", "every server"), ("--hot-option", "the hot cluster")):
+        parser.add_argument(
+            flag,
+            nargs=2,
+            action="append",
+            default=[],
+            dest=f"{flag[2:].replace('-', '_')}s",
+            metavar=("NAME", "VALUE"),
+            help=f"a MySQL option of {scope}",
+        )
+    run = argparse.ArgumentParser(add_help=False)
+    run.add_argument("--start-time", type=float, required=True, help="Unix time of the growth")
+    run.add_argument("--output", type=Path, required=True, help="receives the input of multi_zone_report")
     commands = parser.add_subparsers(required=True)
-    commands.add_parser("create", help="create the clusters").set_defaults(run=create_clusters)
-    resize = commands.add_parser("resize", parents=[schedule], help="change every cluster and wait for all")
+    commands.add_parser("create", help="create and fill the clusters").set_defaults(run=create_clusters)
+    resize = commands.add_parser("resize", parents=[run], help="grow every cluster, and shrink it again")
     resize.set_defaults(run=resize_clusters)
-    load = commands.add_parser("load", parents=[schedule], help="write during a resize, then check")
+    load = commands.add_parser("load", parents=[run], help="write until the shrink has ended, then check")
     load.set_defaults(run=load_clusters)
     load.add_argument("--host", required=True, help="this machine's name in the inventory")
-    load.add_argument("--dir", type=Path, required=True, help="receives the histories and latencies")
-    load.add_argument("--workload", choices=SIM_RATES, default="production")
-    load.add_argument("--hot-rate", type=float, help=f"writes/s on the hot cluster; by default {SIM_RATES}")
-    load.add_argument("--other-rate", type=float, default=2000, help="writes/s on other simulator clusters")
-    load.add_argument("--mysql-rate", type=float, default=50, help="writes/s on each MySQL cluster")
+    load.add_argument("--dir", type=Path, required=True, help="receives the histories")
     return parser.parse_args()
 
 

@@ -6,24 +6,23 @@ Their inputs are the client's history and each instance's answers on its client 
 import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
-from typing import Any
 
-import asyncmy
 import numpy as np
 
 from ackctl.api.mysql_account import MysqlAccount
 from ackctl.config.spec import ClusterSpec
 from ackctl.lab.checker import final_data, promises, rows, sim_source
-from ackctl.lab.checker.evidence import ASYNC, ClusterEvidence, Declaration, FinalState
+from ackctl.lab.checker.evidence import ASYNC, Checksums, ClusterEvidence, Declaration, FinalState
 from ackctl.lab.checker.report import Promise, Violation
 from ackctl.lab.checker.timeline import Timeline
 from ackctl.lab.instances import InstanceLocation
 from ackctl.lab.load import History
+from ackctl.lab.load.mysql_session import connect_mysql, execute_statements
 from ackctl.lab.load.sessions import SESSION_ERRORS
 from ackctl.protocol.gtid import GtidSet
-from ackctl.transport.addresses import parse_address
 
 STATE_TIMEOUT = 10.0
+APPLY_TIMEOUT = 60
 
 _STATE_QUERY = """
 SELECT @@read_only, @@offline_mode, @@rpl_semi_sync_source_wait_for_replica_count,
@@ -47,6 +46,10 @@ async def collect_evidence(
         await final_data.collect_stored_rows(
             evidence, next(item for item in locations if item.name == primaries[0])
         )
+        if account := history.load.mysql_account:
+            expected_set = evidence.final_states[primaries[0]].held_set
+            for location in (item for item in locations if item.name in evidence.final_states):
+                evidence.checksums[location.name] = await _read_checksums(location, account, expected_set)
     return evidence
 
 
@@ -60,6 +63,7 @@ def find_violations(evidence: ClusterEvidence) -> Iterator[Violation]:
     is_excused = np.zeros(len(timeline.writes), np.bool_)
     yield from rows.check_updated_rows(timeline, is_excused)
     yield from rows.check_ledger(evidence)
+    yield from rows.check_checksums(evidence)
     yield from rows.check_reads(timeline, rows.judge_recorded_reads(timeline, is_excused))
     yield from promises.check_ack_floor(timeline)
     yield from promises.check_gate_errors(timeline)
@@ -84,21 +88,9 @@ async def _read_final_state(history: History, location: InstanceLocation) -> Fin
 
 
 async def _read_mysql_state(address: str, account: MysqlAccount) -> FinalState:
-    host, port = parse_address(address)
-    connection: Any = await asyncmy.connect(
-        host=host, port=port, user=account.user, password=account.password, allow_public_key_retrieval=True
-    )
-    with contextlib.closing(connection):
-        async with connection.cursor() as cursor:
-            await cursor.execute(_STATE_QUERY)
-            (
-                is_read_only,
-                is_offline,
-                ack_count,
-                is_semi_sync,
-                replica_count,
-                held_set,
-            ) = await cursor.fetchone()
+    with contextlib.closing(await connect_mysql(address, account)) as connection:
+        (row,) = (await execute_statements(connection, _STATE_QUERY)).rows
+    is_read_only, is_offline, ack_count, is_semi_sync, replica_count, held_set = row
     return FinalState(
         is_primary=not is_read_only,
         is_gate_open=not is_offline,
@@ -106,3 +98,15 @@ async def _read_mysql_state(address: str, account: MysqlAccount) -> FinalState:
         ack_count=ack_count if is_semi_sync else ASYNC,
         held_set=GtidSet.parse(held_set),
     )
+
+
+async def _read_checksums(
+    location: InstanceLocation, account: MysqlAccount, expected_set: GtidSet
+) -> Checksums:
+    """A copy that has not applied `expected_set` within APPLY_TIMEOUT is compared as it is."""
+    with contextlib.closing(await connect_mysql(location.address, account)) as connection:
+        await execute_statements(
+            connection, f"DO WAIT_FOR_EXECUTED_GTID_SET('{expected_set}', {APPLY_TIMEOUT})"
+        )
+        names = ", ".join(name for (name,) in (await execute_statements(connection, "SHOW TABLES")).rows)
+        return dict((await execute_statements(connection, f"CHECKSUM TABLE {names}")).rows)

@@ -2,24 +2,19 @@
 
 import asyncio
 import contextlib
-import math
 import signal
-import statistics
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
 from ackctl.api import types as api
 from ackctl.api.client import ApiError, Client
 from ackctl.config.spec import ClusterSpec
 from ackctl.lab.checker.report import Violation
 from ackctl.lab.instances import InstanceLocation
-from ackctl.lab.load import ClusterLoad, History, LatencySummary, LoadGenerator, Outcome
-from ackctl.lab.verdict import Phase, summarize_phases
+from ackctl.lab.load import ClusterLoad, History, LoadGenerator, Outcome
 from benchmarks.fleet.measurement import print_figure
 from benchmarks.fleet.remote_checker import collect_evidence, find_violations
 
@@ -38,6 +33,8 @@ class InstanceDirectory:
         self._client = client
         self._selection = api.Selection(clusters=tuple(clusters))
         self._locations: dict[str, InstanceLocation] = {}
+        self.hosts_by_cluster: dict[str, set[str]] = {cluster: set() for cluster in clusters}
+        """Every host on which an instance has been listed."""
 
     def list_instances(self) -> list[InstanceLocation]:
         return list(self._locations.values())
@@ -46,6 +43,7 @@ class InstanceDirectory:
         locations = {}
         for status in self._client.call(api.STATUS, self._selection).clusters:
             for instance in status.instances:
+                self.hosts_by_cluster[status.name].add(instance.host)
                 if instance.address:
                     locations[instance.name] = InstanceLocation(
                         cluster=status.name,
@@ -84,7 +82,8 @@ def run_load(
 
 def check_histories(
     directory: InstanceDirectory, histories: Mapping[str, History], specs: Mapping[str, ClusterSpec]
-) -> bool:
+) -> tuple[int, list[str]]:
+    """Return the number of acknowledged writes, and the violations."""
     time.sleep(REPLICATION_DELAY)
     directory.update_locations()
 
@@ -95,31 +94,9 @@ def check_histories(
 
     with ThreadPoolExecutor(CONCURRENT_CHECK_COUNT) as executor:
         violations = [violation for found in executor.map(check_cluster, histories) for violation in found]
-    for violation in violations:
-        print_figure(violation.cluster, f"{violation.kind}: {violation.message}")
     success_count = sum(len(history.select_writes(Outcome.SUCCEEDED)) for history in histories.values())
     print_figure(
         "checked",
         f"{success_count:,} acknowledged writes on {len(histories)} clusters; {len(violations)} violations",
     )
-    return not violations
-
-
-def report_latencies(histories: Mapping[str, History], phases: Sequence[Phase], output_path: Path) -> None:
-    latencies = summarize_phases(phases, math.inf, histories)
-    output_path.write_bytes(msgspec.json.encode({"format_version": 1, "latencies": latencies}))
-    for phase in phases:
-        if summaries := [by_phase[phase.name] for by_phase in latencies.values() if phase.name in by_phase]:
-            print_figure(phase.name, _describe_summaries(summaries))
-
-
-def _describe_summaries(summaries: Sequence[LatencySummary]) -> str:
-    if len(summaries) == 1:
-        return summaries[0].describe()
-    stalls = [summary.longest_stall for summary in summaries if summary.longest_stall > MIN_REPORTED_STALL]
-    return (
-        f"{sum(summary.failed_count for summary in summaries):,} of "
-        f"{sum(summary.write_count for summary in summaries):,} writes failed; "
-        f"{len(stalls)} clusters stalled for over {MIN_REPORTED_STALL:g} s, "
-        f"median {statistics.median(stalls or [0]):.1f} s, longest {max(stalls, default=0):.1f} s"
-    )
+    return success_count, [f"{item.cluster}: {item.kind}: {item.message}" for item in violations]

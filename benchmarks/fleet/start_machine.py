@@ -4,6 +4,7 @@ import argparse
 import os
 import subprocess
 import sys
+import tempfile
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from ackctl.lab.open_files import raise_open_file_limit
 from ackctl.lab.tools import find_program
 from ackctl.transport.files import write_private_file
 from benchmarks.fleet.inventory import list_hosts, read_inventory
+from benchmarks.fleet.measurement import MEMORY_DIRECTORY
 from benchmarks.start_host import PORTS, SECRET_VARIABLE, write_settings
 
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 7379, 7380
@@ -34,7 +36,10 @@ def write_fleet_settings(directory: Path, host: str, controller_hosts: list[str]
         bootstrap_file.write(CHECKER_GRANTS)
     endpoints = [f"{name}:{ETCD_CLIENT_PORT}" for name in controller_hosts]
     changes: dict[str, dict[str, Any]] = {
-        "agent": {"port_range": INSTANCE_PORT_RANGE},
+        "agent": {
+            "port_range": INSTANCE_PORT_RANGE,
+            "temporary_directory": tempfile.mkdtemp(prefix="ackctl-", dir=MEMORY_DIRECTORY),
+        },
         "controller": {
             "store": {"kind": "etcd", "endpoints": endpoints, "tls": read_tls_settings(directory)}
         },
@@ -85,6 +90,7 @@ def main() -> None:
     parser.add_argument("inventory", type=Path, help="lines of `HOST ZONE ROLE`")
     parser.add_argument("directory", type=Path, help="for the settings and the data")
     parser.add_argument("--host", required=True, help="this machine's name in the inventory")
+    parser.add_argument("--omit-etcd", action="store_true", help="restart only a controller")
     options = parser.parse_args()
     inventory, directory = read_inventory(options.inventory), options.directory.absolute()
     if (role := next((item.role for item in inventory if item.host == options.host), None)) is None:
@@ -97,10 +103,10 @@ def main() -> None:
     raise_open_file_limit()
     if role == "load":
         return
-    if role == "controller":
-        start_etcd(directory, options.host, controller_hosts)
-    else:
+    if role != "controller":
         raise_agent_priority()
+    elif not options.omit_etcd:
+        start_etcd(directory, options.host, controller_hosts)
     command = "controller" if role == "controller" else "agent"
     path = directory / f"{command}.toml"
     os.execv(sys.executable, [sys.executable, "-m", "ackctl", command, "--config", path])
