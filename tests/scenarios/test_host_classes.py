@@ -9,7 +9,7 @@ from ackctl.api import types as api
 from ackctl.lab.experiment import Traffic, run_experiment
 from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.load.history import Outcome
-from tests.support.scenario import CLUSTER, Scenario
+from tests.support.scenario import CLUSTER, SHORT_DRAIN_TIMEOUT, Scenario
 
 MIB = 1024**2
 OPTION = "innodb_buffer_pool_size"
@@ -18,7 +18,7 @@ OLD_HOSTS, NEW_HOSTS = ("old-a", "old-b", "old-c"), ("new-a", "new-b", "new-c")
 
 
 def create_cluster_table(engine, host_labels, size="64M", **mysql):
-    counts = {"replicas": 2, "ack_floor": 1, "removal_retention": "0s"}
+    counts = {"replicas": 2, "ack_floor": 1, "removal_retention": "0s", "drain_timeout": SHORT_DRAIN_TIMEOUT}
     return counts | {
         "engine": engine,
         "host_labels": host_labels,
