@@ -45,4 +45,4 @@ def test_clones_are_read_from_the_event_log(tmp_path):
     with LocalFleet.start(tmp_path / "fleet", FLEET) as fleet:
         clones = list(read_clones(fleet.client, since=0))
         assert list(read_clones(fleet.client, since=max(clone.ended_at for clone in clones))) == []
-    assert describe_clones(clones, budget=2).startswith("2 in ")
+    assert describe_clones(clones, budget=2).startswith("2; mean ")
