@@ -55,6 +55,18 @@ A deletion under load left 44 to 50 acknowledged rows out of the archive: the ev
 
 The first version never reported the completion, because a change of a statistic waits for the next observation, and a stopped instance has none.
 
+## A missing part
+
+The listing of intervals saw only `log/`, so it promised a time behind a missing part, and that restore blocked. Only the segment had its count of parts.
+
+| Option | Result |
+|---|---|
+| Read every segment | 600,000 objects of up to 8 MiB for 35 days, each hour. Not built. |
+| Look for holes among the parts' indexes | It misses the last part, and the loss of all. Not built. |
+| **An empty object beside the segment, with the count in its name** | One more PUT for a large segment, and a listing of `log-parts/`: 6 million names for 35 days of peak load. That listing's time was not measured. |
+
+The chunks of backups are still not listed: 35 backups of 2 TB have 10 million objects or more.
+
 ## Wrong guesses
 
 - The replay first changed `server_id`, because the first instances of both clusters have the same. A test that expected skipped events got its rows: `replicate_same_server_id` is always on.

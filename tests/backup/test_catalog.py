@@ -1,12 +1,13 @@
 """What a repository can restore and delete. Segment N holds transaction N, and ends at the time N."""
 
 import random
+import shutil
 
 import msgspec
 import pytest
 
 from ackctl.backup import layout, segments
-from ackctl.backup.catalog import apply_retention, load_catalog, plan_restore
+from ackctl.backup.catalog import MAX_SEGMENT_ERROR_COUNT, apply_retention, load_catalog, plan_restore
 from ackctl.backup.errors import BackupError
 from ackctl.backup.keys import BackupKeys
 from ackctl.backup.object_store import ObjectStore
@@ -133,6 +134,33 @@ async def test_no_restore_silently_ends_at_a_gap(repository, tmp_path, cause):
         assert await get_plan(repository) == ("015-13", 14, 20)
 
 
+@pytest.mark.parametrize(
+    ("number", "expected_intervals"), [(11, [(5, 10), (15, 20)]), (20, [(5, 19)]), (2, [(5, 20)])]
+)
+async def test_no_interval_needs_a_missing_part(repository, tmp_path, number, expected_intervals):
+    await write_run(repository, 0, 20)
+    await write_backup(repository, 3, 5)
+    await write_backup(repository, 13, 15)
+    (path,) = tmp_path.glob(f"*/*/{layout.get_part_name(number, '*', 0)}")
+    path.unlink()
+    assert await get_intervals(repository) == expected_intervals
+    (error,) = (await load_catalog(repository)).errors
+    assert error.endswith(f"{path.name} does not exist")
+    if number > 5:
+        with pytest.raises(BackupError, match=path.name):
+            await get_plan(repository, to_time=number)
+
+
+async def test_without_any_part_only_the_backup_is_restorable(repository, tmp_path):
+    await write_run(repository, 0, 30)
+    await write_backup(repository, 3, 5)
+    shutil.rmtree(tmp_path / "payments/id" / layout.PARTS_DIRECTORY)
+    assert await get_intervals(repository) == [(5, 5)]
+    assert len((await load_catalog(repository)).errors) == MAX_SEGMENT_ERROR_COUNT
+    with pytest.raises(BackupError, match="name a time with --to-time"):
+        await get_plan(repository)
+
+
 async def test_a_removed_key_or_a_damaged_start_only_shortens_the_archive(repository, tmp_path):
     await write_run(Repository(repository.store, BackupKeys([OLD_KEY]), "payments", "id"), 0, 9)
     await write_run(repository, 10, 20, 0)
@@ -176,8 +204,9 @@ async def test_retention_deletes_all_that_precedes_the_needed_backup(repository)
     assert not await apply_retention(repository, await load_catalog(repository), 16)
     assert await apply_retention(repository, await load_catalog(repository), 1000)
     assert await repository.list_names("backups") == ["017-15/manifest", "017-15/run/chunk"]
-    for directory in (layout.LOG_DIRECTORY, layout.PARTS_DIRECTORY):
-        assert [int(name[10:22]) for name in await repository.list_names(directory)] == [16, 17, 18, 19, 20]
+    for directory, object_count in ((layout.LOG_DIRECTORY, 2), (layout.PARTS_DIRECTORY, 1)):
+        numbers = [int(name[10:22]) for name in await repository.list_names(directory)]
+        assert numbers == sorted([16, 17, 18, 19, 20] * object_count)
 
 
 async def test_a_backup_that_ends_after_the_archive_gets_all_archived_transactions(repository):

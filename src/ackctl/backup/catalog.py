@@ -23,6 +23,7 @@ from ackctl.protocol.gtid import EMPTY_GTID_SET, GtidSet
 ARCHIVE_WAIT_TIMEOUT = 15.0
 """Seconds for which a restore waits for a running cluster's archive to reach its target."""
 POLL_INTERVAL = 0.5
+MAX_SEGMENT_ERROR_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -30,7 +31,7 @@ class Catalog:
     backups: list[BackupManifest]
     runs: list[Run]
     errors: list[str]
-    """One for each manifest or segment that was found unreadable."""
+    """One for each unreadable manifest, and for each of the newest unreadable or incomplete segments."""
     is_end_readable: bool
 
     @functools.cached_property
@@ -58,7 +59,8 @@ async def load_catalog(repository: Repository) -> Catalog:
         runs,
         [
             *(str(item) for item in manifests if isinstance(item, InvalidObjectError)),
-            *segment_errors.values(),
+            # The loss of `log-parts` has an error for each large segment.
+            *(segment_errors[number] for number in sorted(segment_errors)[-MAX_SEGMENT_ERROR_COUNT:]),
         ],
         is_end_readable=max(segment_errors, default=-1) <= (runs[-1].last.number if runs else -1),
     )

@@ -21,3 +21,8 @@ def get_segment_name(number: int) -> str:
 
 def get_part_name(number: int, upload_id: str, index: int) -> str:
     return f"{PARTS_DIRECTORY}/{number // SEGMENTS_PER_DIRECTORY:09}/{number:012}-{upload_id}-{index}"
+
+
+def get_part_count_name(number: int, upload_id: str, part_count: int) -> str:
+    """The object is outside `PARTS_DIRECTORY`, so that it outlasts the loss of that directory."""
+    return f"{get_segment_name(number)}-{upload_id}-{part_count}"

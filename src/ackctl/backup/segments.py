@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import secrets
 from collections.abc import AsyncIterator, Callable
 
@@ -13,6 +14,7 @@ from ackctl.backup.layout import (
     LOG_DIRECTORY,
     PARTS_DIRECTORY,
     SEGMENTS_PER_DIRECTORY,
+    get_part_count_name,
     get_part_name,
     get_segment_name,
 )
@@ -22,6 +24,7 @@ from ackctl.protocol.archive import Run, Segment
 
 PART_SIZE = 8 * 1024**2
 MAX_CONCURRENT_LISTINGS = 16
+PART_COUNT_PATTERN = re.compile(r"([0-9]+)-([0-9a-f]+)-([0-9]+)")
 
 
 class StoredSegment(msgspec.Struct, frozen=True):
@@ -53,6 +56,9 @@ class SegmentUpload:
 
     async def commit_segment(self, segment: Segment) -> None:
         """Raise ObjectExistsError if another primary has written a segment with this number."""
+        if self._part_count:
+            name = get_part_count_name(self._number, self._upload_id, self._part_count)
+            await self._repository.write(name, b"")
         last_part = await asyncio.to_thread(_compress_part, self._chunks)
         data = msgspec.msgpack.encode(StoredSegment(segment, self._upload_id, self._part_count, last_part))
         await self._repository.write(get_segment_name(self._number), data, is_exclusive=True)
@@ -77,14 +83,28 @@ async def _list_directories(repository: Repository, parent: str) -> list[str]:
     return [name for name in await repository.list_directories(parent) if name.isdecimal()]
 
 
-async def _list_numbers(repository: Repository, directory: str) -> list[int]:
-    names = await repository.list_names(f"{LOG_DIRECTORY}/{directory}")
+def _parse_numbers(names: list[str]) -> list[int]:
     return [int(name) for name in names if name.isdecimal()]
+
+
+async def _check_segments(repository: Repository, directory: str) -> dict[int, str | None]:
+    """Return each segment number of `directory`, with an error if a part of that segment is missing."""
+    names = await repository.list_names(f"{LOG_DIRECTORY}/{directory}")
+    errors: dict[int, str | None] = dict.fromkeys(_parse_numbers(names))
+    matches = [match for match in map(PART_COUNT_PATTERN.fullmatch, names) if match]
+    parent = f"{PARTS_DIRECTORY}/{directory}"
+    part_names = {f"{parent}/{name}" for name in await repository.list_names(parent)} if matches else set()
+    for match in matches:
+        number, upload_id, part_count = int(match[1]), match[2], int(match[3])
+        expected_names = {get_part_name(number, upload_id, index) for index in range(part_count)}
+        if number in errors and (missing_names := expected_names - part_names):
+            errors[number] = f"{repository.url}/{min(missing_names)} does not exist"
+    return errors
 
 
 async def find_last_number(repository: Repository) -> int | None:
     for directory in reversed(await _list_directories(repository, LOG_DIRECTORY)):
-        if numbers := await _list_numbers(repository, directory):
+        if numbers := _parse_numbers(await repository.list_names(f"{LOG_DIRECTORY}/{directory}")):
             return numbers[-1]
     return None
 
@@ -92,17 +112,20 @@ async def find_last_number(repository: Repository) -> int | None:
 async def list_runs(repository: Repository) -> tuple[list[Run], dict[int, str]]:
     """Return the oldest first, and the errors by segment. Only the ends of each run are read.
 
-    A missing segment divides a run, and a damaged end shortens it.
+    A missing segment or part divides a run, and a damaged end shortens it.
     """
     directories, ranges = await _list_directories(repository, LOG_DIRECTORY), list[list[int]]()
+    runs, errors = [], {}
     for index in range(0, len(directories), MAX_CONCURRENT_LISTINGS):
         batch = directories[index : index + MAX_CONCURRENT_LISTINGS]
-        for numbers in await asyncio.gather(*(_list_numbers(repository, name) for name in batch)):
-            for number in numbers:
+        for listing in await asyncio.gather(*(_check_segments(repository, name) for name in batch)):
+            for number, part_error in listing.items():
+                if part_error:
+                    errors[number] = part_error
+                    continue
                 if not ranges or ranges[-1][1] != number - 1:
                     ranges.append([number, number])
                 ranges[-1][1] = number
-    runs, errors = [], {}
     for first_number, last_number in reversed(ranges):
         while last_number >= first_number:
             number = last_number
