@@ -67,6 +67,14 @@ The listing of intervals saw only `log/`, so it promised a time behind a missing
 
 The chunks of backups are still not listed: 35 backups of 2 TB have 10 million objects or more.
 
+## Retention and running restores
+
+Retention could delete the backup that a restore of an old time was reading, and that time was then lost for good. The restore can run in another fleet, so the store cannot tell the primary's agent.
+A lease in the bucket can. The controller writes it at the command, because the new cluster can wait for a host, and the agent renews it.
+
+All readers of a backup share one lease, which only expires. A lease for each reader could end with it, but needs a listing and a cleanup, to save a day of storage.
+Retention reads the leases and then deletes all expired manifests in one request. A restore that is ordered between the two still fails, at its start.
+
 ## Wrong guesses
 
 - The replay first changed `server_id`, because the first instances of both clusters have the same. A test that expected skipped events got its rows: `replicate_same_server_id` is always on.

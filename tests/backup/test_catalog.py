@@ -6,7 +6,7 @@ import shutil
 import msgspec
 import pytest
 
-from ackctl.backup import layout, segments
+from ackctl.backup import layout, leases, segments
 from ackctl.backup.catalog import MAX_SEGMENT_ERROR_COUNT, apply_retention, load_catalog, plan_restore
 from ackctl.backup.errors import BackupError
 from ackctl.backup.keys import BackupKeys
@@ -30,6 +30,7 @@ def repository(tmp_path, monkeypatch):
     for module in (layout, segments):
         monkeypatch.setattr(module, "SEGMENTS_PER_DIRECTORY", 7)
     monkeypatch.setattr(segments, "PART_SIZE", 1)
+    monkeypatch.setattr(leases, "WRITE_TIMEOUT", 300.0)
     return Repository(ObjectStore(tmp_path.as_uri()), BackupKeys([KEY]), "payments", "id")
 
 
@@ -207,6 +208,26 @@ async def test_retention_deletes_all_that_precedes_the_needed_backup(repository)
     for directory, object_count in ((layout.LOG_DIRECTORY, 2), (layout.PARTS_DIRECTORY, 1)):
         numbers = [int(name[10:22]) for name in await repository.list_names(directory)]
         assert numbers == sorted([16, 17, 18, 19, 20] * object_count)
+
+
+@pytest.mark.parametrize("ending", ["expiry", "damage"])
+async def test_retention_keeps_a_leased_backup_and_its_log(repository, tmp_path, monkeypatch, ending):
+    await write_run(repository, 0, 20)
+    for first, last in ((1, 2), (3, 5), (15, 17)):
+        await write_backup(repository, first, last)
+    catalog, expected_plan = await load_catalog(repository), await get_plan(repository, to_time=10)
+    await leases.write_lease(repository, "005-3")
+    await apply_retention(repository, catalog, 1000)
+    assert await get_intervals(repository) == [(5, 20)]
+    assert await get_plan(repository, to_time=10) == expected_plan
+
+    if ending == "expiry":
+        monkeypatch.setattr(leases, "LEASE_DURATION", -3600)
+        await leases.write_lease(repository, "005-3")
+    else:
+        (tmp_path / "payments/id" / layout.get_lease_name("005-3")).write_bytes(b"")
+    await apply_retention(repository, await load_catalog(repository), 1000)
+    assert await repository.list_names("backups") == ["017-15/manifest", "017-15/run/chunk"]
 
 
 async def test_a_backup_that_ends_after_the_archive_gets_all_archived_transactions(repository):

@@ -8,6 +8,7 @@ import pytest
 from ackctl.backup.access import BackupAccess
 from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock, get_chunk_name
 from ackctl.backup.keys import create_key_file
+from ackctl.backup.leases import is_leased
 from ackctl.backup.repository import Repository
 from ackctl.protocol.backup import CloneSeed
 from ackctl.relay import codec
@@ -52,6 +53,14 @@ async def look_up_pages(task):
 
 async def test_only_unchanged_pages_are_taken(task):
     assert await look_up_pages(task) == ({0, 2, 3}, None)
+
+
+async def test_seed_leases_its_backup(task):
+    seed = SeedReader(task, WorkerPool(lambda: 1.0), lambda: 1e9)
+    async with asyncio.timeout(60):
+        while not await is_leased(task.open_repository(), task.seed.backup_id):
+            await asyncio.sleep(0.01)
+    assert seed.error is None
 
 
 @pytest.mark.parametrize("damage", ["truncated", "missing", "key", "deleted"])

@@ -21,6 +21,7 @@ from tests.support.old_release import upgrade_process
 from tests.support.scenario import CLUSTER
 from tests.support.statements import run_as_administrator
 
+LEASE_PATTERN = f"{CLUSTER}/*/backups/*/lease"
 SLOW_RATE = "40kB/s"
 """A backup of the tests' data takes longer than three minutes."""
 
@@ -160,11 +161,15 @@ def test_restore_waits_for_its_storage_and_outlives_the_daemons(start_fleet, eng
     for path in paths:
         path.rename(path.with_suffix(".moved"))
         path.symlink_to(path)  # A read fails with ELOOP.
-    fleet.run_command("restore", "copy", "--from", url)
+    result = fleet.run_command("restore", "copy", "--from", url)
+    assert any(directory.glob(LEASE_PATTERN)) or "it has no lease" in result.stdout + result.stderr
     fleet.wait_for_status("copy", lambda status: "cannot read" in status.reason, TIMEOUT)
+    for path in directory.glob(LEASE_PATTERN):
+        path.unlink()
     host = fleet.get_status("copy").instances[0].host
     for name in (host, "controller-1"):
         upgrade_process(fleet, name)
+    wait_until(lambda: any(directory.glob(LEASE_PATTERN)), "the agent's renewal of the lease", TIMEOUT)
     for path in paths:
         path.with_suffix(".moved").replace(path)
     fleet.wait_until_ready("copy", timeout=TIMEOUT)

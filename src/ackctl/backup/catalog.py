@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from ackctl.backup.errors import BackupError, InvalidObjectError
 from ackctl.backup.layout import get_manifest_name
+from ackctl.backup.leases import is_leased
 from ackctl.backup.manifest import list_backup_objects, list_manifests
 from ackctl.backup.repository import Repository
 from ackctl.backup.segments import delete_segments, find_last_number, list_runs, read_segment, search_run
@@ -143,7 +144,10 @@ def _describe_refusal(
 
 
 async def apply_retention(repository: Repository, catalog: Catalog, oldest_time: float) -> bool:
-    """Delete what no restore to `oldest_time` or later needs. Return whether a backup was deleted."""
+    """Delete what no lease and no restore from `oldest_time` on needs. Return whether that was any backup."""
+    for backup in catalog.backups:
+        if backup.finished_at < oldest_time and await is_leased(repository, backup.backup_id):
+            oldest_time = backup.finished_at
     if (retained := archive.find_retained_intervals(catalog.intervals, oldest_time)) is None:
         return False
     first_run = min((item.run for item in retained if item.run), key=lambda run: run.first.number)
@@ -151,8 +155,9 @@ async def apply_retention(repository: Repository, catalog: Catalog, oldest_time:
         operator.and_, (item.backup.gtid_set for item in retained if item.run == first_run)
     )
     expired_ids = [item.backup_id for item in catalog.backups if item.finished_at < retained[0].start_time]
+    # All manifests are deleted first, so that no restore selects a backup after its lease was checked.
+    await repository.delete([get_manifest_name(backup_id) for backup_id in expired_ids])
     for backup_id in expired_ids:
-        await repository.delete([get_manifest_name(backup_id)])
         await repository.delete(await list_backup_objects(repository, backup_id))
     await delete_segments(repository, await _find_first_segment(repository, first_run, common_set))
     return bool(expired_ids)

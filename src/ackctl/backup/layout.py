@@ -15,6 +15,10 @@ def get_manifest_name(backup_id: str) -> str:
     return f"{get_backup_directory(backup_id)}/manifest"
 
 
+def get_lease_name(backup_id: str) -> str:
+    return f"{get_backup_directory(backup_id)}/lease"
+
+
 def get_segment_name(number: int) -> str:
     return f"{LOG_DIRECTORY}/{number // SEGMENTS_PER_DIRECTORY:09}/{number:012}"
 

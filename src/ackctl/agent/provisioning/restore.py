@@ -20,6 +20,7 @@ from ackctl.agent.resources.cpu_priority import lower_cpu_priority
 from ackctl.agent.resources.meters import read_cpu_seconds
 from ackctl.agent.resources.relay_process import MEMBER_DIRECTORY_NAME, RelayProcess
 from ackctl.backup.errors import BackupError, InvalidObjectError, ObjectNotFoundError, StorageError
+from ackctl.backup.leases import renew_lease_forever
 from ackctl.backup.manifest import read_manifest
 from ackctl.backup.repository import Repository
 from ackctl.engines.interface import EngineError
@@ -62,6 +63,7 @@ class Restore:
     async def run(self) -> str | None:
         """Resume from the state of the files. Return the cause of a failure."""
         instance = self._instance
+        renewal = asyncio.create_task(renew_lease_forever(self._task.open_repository, self._task.backup_id))
         try:
             if not (marker_path := get_restore_marker_path(instance.engine.context)).exists():
                 if not instance.engine.has_complete_clone():
@@ -76,6 +78,8 @@ class Restore:
             return f"{UNUSABLE_BACKUP_PREFIX}{await self._explain_expiry()}{error}"
         except (BackupError, *OPERATION_ERRORS) as error:
             return describe_error(error)
+        finally:
+            renewal.cancel()
         return None
 
     async def _explain_expiry(self) -> str:
@@ -84,8 +88,8 @@ class Restore:
             await read_manifest(await asyncio.to_thread(self._task.open_repository), self._task.backup_id)
         except ObjectNotFoundError:
             return (
-                f"it was deleted during the restore, as backup.retention of {self._order.cluster} does; "
-                "raise that setting, and restore a time that `ackctl backups` still lists: "
+                f"it was deleted during the restore, as backup.retention of {self._order.cluster} does "
+                "without a lease; raise that setting, and restore a time that `ackctl backups` still lists: "
             )
         except BackupError:
             pass  # The caller reports the original error.

@@ -6,6 +6,7 @@ from time import monotonic
 
 from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock
 from ackctl.backup.errors import BackupError, InvalidObjectError
+from ackctl.backup.leases import renew_lease_forever
 from ackctl.backup.manifest import list_backup_objects, read_value
 from ackctl.relay import codec
 from ackctl.relay.basis import verify_pages
@@ -36,6 +37,7 @@ class SeedReader:
         self._lookup_count = self._index_count = 0
         self._remaining_seconds, self._charged_at = task.seed.max_delay, monotonic()
         self._loading = asyncio.create_task(self._load_indexes())
+        self._renewal = asyncio.create_task(renew_lease_forever(task.open_repository, task.seed.backup_id))
 
     async def fill_block(self, offer: Offer, block: BasisBlock) -> None:
         """Add the pages that `block` lacks. No failure of the backup is raised."""
@@ -71,6 +73,7 @@ class SeedReader:
     def _record_error(self, error: str) -> None:
         self.error = self.error or error
         self._loading.cancel()
+        self._renewal.cancel()
 
     async def _load_indexes(self) -> None:
         try:
@@ -83,7 +86,7 @@ class SeedReader:
                 self._successors[name] = chunk_names[index : index + PREFETCH_COUNT]
             await self._pages.add_chunks(names)
         except BackupError as error:
-            self.error = self.error or str(error)
+            self._record_error(str(error))
 
     async def _find_pages(self, offer: Offer, known_indexes: set[int]) -> list[dict[int, memoryview]]:
         """Return, for each chunk, its content at the locations of the pages, by index in `offer`."""

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ackctl.api import types as api
 from ackctl.backup.catalog import plan_restore
 from ackctl.backup.errors import BackupError
+from ackctl.backup.leases import write_lease
 from ackctl.backup.repository import Repository
 from ackctl.backup.sources import find_repository
 from ackctl.config.units import format_size
@@ -72,6 +73,14 @@ async def handle_restore(context: CommandContext, request: api.RestoreRequest) -
     spec, warnings = adapt_restored_spec(cache, manifest.spec, request.source)
     context.warnings.extend(f"{name}: {warning}" for warning in warnings)
     validate_cluster(name, spec)
+    if not request.dry_run:
+        try:
+            await write_lease(repository, plan.backup_id)
+        except BackupError as error:
+            context.warnings.append(
+                f"{name}: backup.retention of {repository.cluster_name} can delete backup {plan.backup_id} "
+                f"during the restore, because it has no lease: {error}"
+            )
     order = RestoreOrder(
         url=repository.store.url,
         cluster=repository.cluster_name,
