@@ -19,10 +19,10 @@ from ackctl.protocol.configuration import (
 )
 from ackctl.protocol.gtid import GtidSet
 from ackctl.protocol.observation import InstanceState, Observation
-from ackctl.protocol.record import Managed, Orphan, Recovering
+from ackctl.protocol.record import CreationDeferred, Managed, Orphan, Recovering
 from ackctl.protocol.recovery.identity import attach_manifest
 from ackctl.protocol.recovery.inventory import Inventory, InventoryEntry
-from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster
+from ackctl.protocol.recovery.modes import declare_new_cluster, declare_stored_cluster, find_unmanaged_reason
 from ackctl.protocol.recovery.orphans import review_host
 from ackctl.protocol.recovery.rebuild import SKIPPED_NAME_COUNT, recover_cluster
 from ackctl.protocol.safety.invariant import Member
@@ -188,11 +188,22 @@ def test_unlisted_instance_that_is_newer_than_the_record_blocks_the_cluster():
     assert review_host(replace(RECORD, mode=Managed()), "a4", instances) == expected
 
 
-def test_replacement_of_a_recovered_restore_restores_too():
+def create_restore_order():
     plan = RestorePlan(backup_id="1")
-    order = RestoreOrder(
+    return RestoreOrder(
         url="file:///b", cluster="old", cluster_id="1", plan=plan, engine_version="", data_size=1
     )
+
+
+def test_unconfirmed_restore_is_not_described_as_empty():
+    record = replace(commands.create_record("pay", RECORD.spec, "new"), mode=CreationDeferred((), True))
+    assert "create it empty with" in find_unmanaged_reason(record, []).next_action
+    record = replace(record, restore=create_restore_order())
+    assert "create it from backup 1 with" in find_unmanaged_reason(record, []).next_action
+
+
+def test_replacement_of_a_recovered_restore_restores_too():
+    order = create_restore_order()
     lost_record = replace(commands.create_record("pay", RECORD.spec, "lost"), restore=order)
     lost_record = AddInstance("pay-1", PLACEMENTS["a1"]).apply(lost_record, 0.0)
     observation = Observation(cluster="pay", instance="pay-1", state=InstanceState.PROVISIONING)

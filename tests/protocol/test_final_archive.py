@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ackctl.config.spec import BackupSpec
 from ackctl.protocol.archive_status import ArchiveStatus
 from ackctl.protocol.configuration import Disposition
-from ackctl.protocol.lifecycle_commands import cancel_change, request_decommission
+from ackctl.protocol.lifecycle_commands import cancel_change, give_up_hosts, request_decommission
 from tests.support.planned_cluster import PlannedCluster
 
 
@@ -47,3 +47,20 @@ def test_an_incomplete_archive_prevents_the_end_until_backup_is_removed(disposit
     cluster.declare_backup(no_backup)
     cluster.decommission(disposition)
     assert cluster.record.is_ended
+
+
+def test_remedy_for_a_retired_primary_is_a_cancel_that_promotes_a_replica():
+    cluster = ArchivedCluster()
+    cluster.declare_backup(BackupSpec(url="file:///backups"))
+    host = cluster.record.instances["db-1"].placement.host
+    cluster.unreachable = {"db-1"}
+    cluster.decommission(Disposition.DELETION)
+    assert cluster.outcome.reason.next_action.startswith(f"start the agent on {host}")
+
+    cluster.record = give_up_hosts(cluster.record, [host])
+    cluster.run_for(1)
+    assert f"retired host {host}" in cluster.outcome.reason.describe()
+    assert cluster.outcome.reason.next_action.startswith("run `ackctl cancel db`")
+
+    cluster.record = cancel_change(cluster.record)
+    assert "promote" in [step.kind for step in cluster.run_for(30, interval=0.1)]

@@ -57,8 +57,9 @@ _SEVERITY_TITLES = {
 @click.option(
     "--create",
     is_flag=True,
-    help="Create an empty cluster if no registered host has one of that name. With '*', also state that "
-    "every host is registered, so that later creations need no confirmation.",
+    help="Create the cluster if no registered host has one of that name. It is empty unless `restore` has "
+    "declared it. With '*', also state that every host is registered, so that later creations need no "
+    "confirmation.",
 )
 @change_options
 def adopt_clusters(

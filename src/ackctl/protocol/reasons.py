@@ -67,10 +67,11 @@ class AwaitingHosts(Reason, frozen=True):
 class CreationUnconfirmed(Reason, frozen=True):
     message_template = "the store is new, lost or restored, and no registered host has this cluster"
     action_template = (
-        "apply a fleet file with all its hosts, or create it empty with `ackctl adopt {cluster} --create`; "
-        "for a new fleet, or once every host is registered, run `ackctl adopt '*' --create`"
+        "apply a fleet file with all its hosts, or create it {content} with `ackctl adopt {cluster} "
+        "--create`; for a new fleet, or once every host is registered, run `ackctl adopt '*' --create`"
     )
     cluster: str
+    content: str
 
 
 class ConflictingHistories(Reason, frozen=True):

@@ -306,8 +306,8 @@ class AdoptRequest(ClusterChange, frozen=True, kw_only=True):
     create: Annotated[
         bool,
         Meta(
-            description="Create an empty cluster if the status reports `creation_unconfirmed`. With "
-            "`clusters` of `*`, also state that every host is registered."
+            description="Create the cluster if the status reports `creation_unconfirmed`. It is empty unless "
+            "a restore has declared it. With `clusters` of `*`, also state that every host is registered."
         ),
     ] = False
 

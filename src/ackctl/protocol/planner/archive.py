@@ -35,12 +35,14 @@ def check_archive_for_deletion(view: ClusterView) -> Wait | Blocked | None:
     if observation and observation.archive and observation.archive.is_complete is not None:
         is_complete = observation.archive.is_complete
         return None if is_complete else _explain_wait(view, primary.name, observation.archive)
-    cause = (
-        "is unreachable" if observation is None else "has stopped without a known last acknowledged commit"
-    )
+    host = primary.placement.host
     remedy = f"run `ackctl cancel {record.name}`, and repeat the deletion once the cluster accepts writes"
-    if observation is None:
-        remedy = f"start the agent on {primary.placement.host}, or {remedy}"
+    if observation:
+        cause = "has stopped without a known last acknowledged commit"
+    elif record.decommission and host in record.decommission.retired_hosts:
+        cause = f"is on the retired host {host}, so a replica must become the primary and archive its log"
+    else:
+        cause, remedy = "is unreachable", f"start the agent on {host}, or {remedy}"
     return Blocked(ArchiveIncomplete(record.name, f"the primary {primary.name} {cause}", remedy))
 
 

@@ -91,11 +91,16 @@ def find_awaited_hosts(record: ClusterRecord, unchecked_hosts: Set[str]) -> tupl
     return tuple(sorted(unchecked_hosts - set(record.given_up_hosts)))
 
 
+def explain_unconfirmed_creation(record: ClusterRecord) -> CreationUnconfirmed:
+    content = f"from backup {record.restore.plan.backup_id}" if record.restore else "empty"
+    return CreationUnconfirmed(record.name, content)
+
+
 def find_unmanaged_reason(record: ClusterRecord, observations: Iterable[Observation]) -> Reason | None:
     """Return why the planner must take no step, or None."""
     match record.mode:
         case CreationDeferred(unreachable_hosts=(), needs_confirmation=True):
-            return CreationUnconfirmed(record.name)
+            return explain_unconfirmed_creation(record)
         case CreationDeferred(unreachable_hosts=hosts):
             return AwaitingHosts(record.name, hosts) if hosts else NoCapacity(record.spec.replicas + 1)
         case Importing(hosts=hosts):

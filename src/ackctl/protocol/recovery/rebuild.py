@@ -30,7 +30,7 @@ from ackctl.protocol.configuration import (
 from ackctl.protocol.defects import Defect, DefectKind
 from ackctl.protocol.failover_marks import add_failover_mark
 from ackctl.protocol.gtid import EMPTY_GTID_SET
-from ackctl.protocol.reasons import ConflictingHistories, CreationUnconfirmed, ImportIncomplete, Reason
+from ackctl.protocol.reasons import ConflictingHistories, ImportIncomplete, Reason
 from ackctl.protocol.record import (
     UNKNOWN_INCARNATION,
     UNREPORTED_INCARNATION,
@@ -49,7 +49,11 @@ from ackctl.protocol.recovery.derived_manifest import derive_manifest
 from ackctl.protocol.recovery.histories import History, collect_terms, find_histories, get_record_history
 from ackctl.protocol.recovery.identity import is_same_instance
 from ackctl.protocol.recovery.inventory import FoundInstance, Inventory, get_import_hosts
-from ackctl.protocol.recovery.modes import find_awaited_hosts, is_newer_than_record
+from ackctl.protocol.recovery.modes import (
+    explain_unconfirmed_creation,
+    find_awaited_hosts,
+    is_newer_than_record,
+)
 from ackctl.protocol.recovery.orphans import contradicts_record
 from ackctl.protocol.recovery.rows import restore_rows
 from ackctl.protocol.recovery.summary import RecordSummary
@@ -101,7 +105,7 @@ def recover_cluster(
             f"{history.history_id}, and more; keep {superset.history_id}"
         )
     if inventory.lacks_confirmation(record.mode):
-        raise _create_error(record, CreationUnconfirmed(record.name))
+        raise _create_error(record, explain_unconfirmed_creation(record))
     cluster_ids = {
         *manifest.abandoned_cluster_ids,
         *(item for other in histories if other.manifest for item in other.manifest.abandoned_cluster_ids),
