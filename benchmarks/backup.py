@@ -39,7 +39,8 @@ def describe_copy(fleet: LocalFleet, instance: str, relay_name: str) -> str:
     seconds = (directory / RESULT_FILE).stat().st_mtime - (directory / SETTINGS_FILE).stat().st_mtime
     status = msgspec.json.decode((directory / RESULT_FILE).read_bytes(), type=RelayStatus)
     return (
-        f"{status.offset / 1e6:.0f} MB, stored as {status.link_bytes / 1e6:.0f} MB, in {seconds:.2f} s: "
+        f"{status.offset / 1e6:.0f} MB, transferred as {status.link_bytes / 1e6:.0f} MB, "
+        f"in {seconds:.2f} s: "
         f"{status.offset / 1e6 / seconds:.0f} MB/s, "
         f"{status.usage.cpu_seconds * 1e9 / status.offset:.1f} CPU s/GB"
     )

@@ -14,6 +14,8 @@ from ackctl.protocol.steps import RecordDefect
 from tests.support.planned_cluster import PlannedCluster, get_kinds
 
 INTERVAL = 1000
+BACKUP = BackupSpec(url="file:///backups", interval=INTERVAL)
+SEEDING_BACKUP = replace(BACKUP, seed_clones=True)
 ARCHIVE = ArchiveStatus(archived_set=GtidSet.parse("a:1"))
 
 
@@ -23,8 +25,8 @@ class BackedUpCluster(PlannedCluster):
     result = None
     """The fields with which an agent answers each order."""
 
-    def __init__(self, **settings):
-        super().__init__(backup=BackupSpec(url="file:///backups", interval=INTERVAL), **settings)
+    def __init__(self, backup=BACKUP, **settings):
+        super().__init__(backup=backup, **settings)
 
     def get_observations(self):
         observations = super().get_observations()
@@ -119,7 +121,7 @@ def complete_backup(cluster, data_size):
 
 @pytest.mark.parametrize(("data_size", "is_seeded"), [(10_000, False), (10**6, True)])
 def test_growth_is_seeded_from_the_backups_replica_if_that_saves_time(data_size, is_seeded):
-    cluster = BackedUpCluster(replicas=3)
+    cluster = BackedUpCluster(SEEDING_BACKUP, replicas=3)
     complete_backup(cluster, data_size)
     last = replace(cluster.record.backups.last, instance="db-4")
     cluster.record = replace(cluster.record, backups=replace(cluster.record.backups, last=last))
@@ -136,8 +138,16 @@ def test_growth_is_seeded_from_the_backups_replica_if_that_saves_time(data_size,
         assert [(order.donor.instance, order.seed.max_delay) for order in orders] == [("db-4", 20)] * 2
 
 
-def test_clone_that_writes_wait_for_is_not_seeded():
-    cluster = BackedUpCluster(replicas=2, ack_count=2, ack_floor=2)
+def test_growth_is_not_seeded_by_default():
+    cluster = BackedUpCluster()
+    complete_backup(cluster, 10**6)
+    cluster.declare(replicas=3)
+    assert [bool(step.order.seed) for step in cluster.run_for(0.1) if step.kind == "start_clone"] == [False]
+
+
+@pytest.mark.parametrize("ack_count", [1, 2], ids=["writes_continue", "writes_wait"])
+def test_repair_is_not_seeded(ack_count):
+    cluster = BackedUpCluster(SEEDING_BACKUP, replicas=2, ack_count=ack_count, ack_floor=ack_count)
     (lost_name,) = {"db-2", "db-3"} - {complete_backup(cluster, 10**6)}
     cluster.record = RecordDefect(lost_name, DefectKind.WIPED).apply(cluster.record, cluster.now)
     assert [bool(step.order.seed) for step in cluster.run_for(0.5) if step.kind == "start_clone"] == [False]

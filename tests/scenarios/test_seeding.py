@@ -37,7 +37,7 @@ def test_growth_is_seeded_and_outlasts_the_loss_of_the_backup(start_scenario, en
         wait_for_replicated_rows(fleet, CLUSTER)
         if engine == "mysql":
             scenario.run_as_root(scenario.replicas[0], "FLUSH LOCAL TABLES app.backed_up FOR EXPORT")
-        scenario.declare(backup={"url": directory.as_uri()})
+        scenario.declare(backup={"url": directory.as_uri(), "seed_clones": True})
         scenario.wait_for_status(lambda status: status.backup.last_backup_id)
         write_rows(fleet, CLUSTER, 20, version=1)
 

@@ -74,6 +74,11 @@ class BackupSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         86400.0
     )
     retention: Annotated[float, Meta(description="How far back a restore can go.")] = 35 * 86400.0
+    # A seed saves time where the link limits a clone. It is off because it is slower where CPU is the limit,
+    # and a hung storage delays the clone. See "Seeding" in journal/decisions/base-backups.md.
+    seed_clones: Annotated[
+        bool, Meta(description="A clone that is no repair takes the unchanged pages from the last backup.")
+    ] = False
 
 
 class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

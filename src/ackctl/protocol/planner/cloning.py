@@ -317,8 +317,9 @@ def _plan_chain(
             view = ClusterView(record, view.observations, view.now)
     first = view.record.instances[members[0].instance]
     order = _build_order(view, primary, first, donor, CloneChain.from_members(members))
-    # Writes never wait for the storage, and a retry has its own pages.
-    needs_donor_only = is_any_urgent or any(attempt > 1 for _, attempt in members)
+    # Neither writes nor a repair wait for the storage, and a retry has its own pages.
+    is_any_repair = any(candidate.is_repair for candidate in candidates)
+    needs_donor_only = is_any_urgent or is_any_repair or any(attempt > 1 for _, attempt in members)
     return StartClone(
         first.name, order if needs_donor_only else replace(order, seed=choose_seed(view, donor))
     )

@@ -13,14 +13,14 @@ MAX_DELAY_SHARE = 0.02
 """Of the time of a plain clone. A storage that hangs costs this much before the donor sends every page."""
 
 
-def _get_last_backup(view: ClusterView) -> CompletedBackup | None:
+def _get_seed_backup(view: ClusterView) -> CompletedBackup | None:
     spec, last = view.record.spec.backup, view.record.backup_schedule.last
-    return last if spec and last and last.url == spec.url else None
+    return last if spec and spec.seed_clones and last and last.url == spec.url else None
 
 
 def get_backup_lineage(view: ClusterView, donor: InstanceRecord) -> Lineage:
     """Return how the pages of the last backup are related to those of `donor`."""
-    if (last := _get_last_backup(view)) is None:
+    if (last := _get_seed_backup(view)) is None:
         return Lineage.UNRELATED
     if last.instance == donor.name:
         return Lineage.DIRECT
@@ -29,7 +29,7 @@ def get_backup_lineage(view: ClusterView, donor: InstanceRecord) -> Lineage:
 
 
 def choose_seed(view: ClusterView, donor: InstanceRecord) -> CloneSeed | UnsetType:
-    last, observation, spec = _get_last_backup(view), view.observations.get(donor.name), view.record.spec
+    last, observation, spec = _get_seed_backup(view), view.observations.get(donor.name), view.record.spec
     if last is None or observation is None or get_backup_lineage(view, donor) is Lineage.UNRELATED:
         return UNSET
     link_seconds = observation.data_size * observation.compressed_share / spec.max_clone_rate
