@@ -8,6 +8,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from ackctl.agent.jobs.relay_job import RelayJob
+from ackctl.agent.resources.allocator import JobLoad
 from ackctl.protocol.grant import GRANT_LIFETIME, MIN_GRANTED_RATE, Grant
 from ackctl.protocol.pacing import DeclaredCapacity, Limit, LimitKind, PacingMode, PacingOverride
 from ackctl.relay import member, source
@@ -17,6 +19,7 @@ from ackctl.relay.messages import (
     MemberReport,
     RelayLimits,
     RelaySettings,
+    RelayStatus,
     RelayUpdate,
     Subscription,
     send_message,
@@ -85,6 +88,16 @@ async def test_suspension_of_a_relay_expires_without_its_agent(member_relay, mon
         clock.return_value = GRANT_LIFETIME
     assert source_relay.get_max_rate() == MIN_GRANTED_RATE
     assert member_relay._create_report().share * CAP == MIN_GRANTED_RATE
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_kind"), [(LimitKind.CPU, LimitKind.CAP), (LimitKind.SUSPENSION, LimitKind.SUSPENSION)]
+)
+async def test_job_at_its_cap_reports_the_cap_unless_it_is_suspended(kind, expected_kind):
+    status = RelayStatus(max_rate=2000, limit=Limit(kind, 0.0))
+    job = mock.Mock(grant=Grant(), get_load=lambda: JobLoad(rate=status.max_rate))
+    await RelayJob(job, mock.Mock(exchange_update=mock.AsyncMock(return_value=status))).exchange_update("")
+    assert job.chain_limit.kind == expected_kind
 
 
 async def test_every_recipient_reports_what_limits_the_chain(agent):

@@ -33,6 +33,8 @@ class RelayJob:
                 )
             )
             self._job.chain_limit = status.limit
-            if self._job.get_load().rate >= MIN_CAP_SHARE * status.max_rate:
+            # The bursts of a suspended job can reach a low cap.
+            is_suspended = status.limit is not None and status.limit.kind == LimitKind.SUSPENSION
+            if not is_suspended and self._job.get_load().rate >= MIN_CAP_SHARE * status.max_rate:
                 self._job.chain_limit = Limit(LimitKind.CAP, status.max_rate)
         return status
