@@ -89,7 +89,7 @@ def test_every_credential_is_rotated_under_writes_and_during_a_clone(run_script,
             write_until_stopped, connection, is_stopped
         )
         cleanup.callback(is_stopped.set)
-        apply_fleet(f'{data_size}replicas = 3\nmax_clone_rate = "100kB/s"', "")
+        apply_fleet(f'{data_size}replicas = 3\nmax_clone_rate = "10kB/s"', "")
         wait_until(lambda: get_status(alice).instances[-1].state == "cloning", "a clone")
 
         run_block("issue bob")
