@@ -3,7 +3,7 @@
 ## Problem
 
 At a cap of 200 MB/s, a growth in 0.4 T needs 500 MB/s of data, and a regrowth in 0.25 T needs 800. The growth is near its target, and the regrowth misses it:
-see [the figures](../../docs/performance.md#the-copy-alone). Before [the search for waits](#the-search-for-waits), with 5.6 GB on tmpfs of a 32-core machine, a growth took
+see [the figures](earlier-measurements.md#the-copy-alone-in-050). Before [the search for waits](#the-search-for-waits), with 5.6 GB on tmpfs of a 32-core machine, a growth took
 0.68, 0.70 and 0.67 T (284 to 297 MB/s), and a regrowth 0.92, 0.89 and 0.92 T (218 to 226 MB/s).
 
 ## What the encoding gains

@@ -774,7 +774,7 @@ The donor is one of the two ackers, so writes stop for about 2 s until K is lowe
 | Phase | Growth of the payments, s | Projected to 2 TB at 200 MB/s, where T is 2.8 h |
 |---|---|---|
 | Initialization, until the first byte | 5 to 9 | The same |
-| Copy | 128 to 189 | 1.1 to 1.4 h, or 3.2 to 4.3 h for encrypted tables. A regrowth needs **1.0 to 2.1 h**, because the [copy's own rate](../../docs/performance.md#the-copy-alone) limits it. Pages that are written meanwhile are sent again. |
+| Copy | 128 to 189 | 1.1 to 1.4 h, or 3.2 to 4.3 h for encrypted tables. A regrowth needs **1.0 to 2.1 h**, because the [copy's own rate](#the-copy-alone-in-050) limits it. Pages that are written meanwhile are sent again. |
 | Recovery | 2 to 4 | 11 to 23 min, if the redo grows with the data as in [copies of 16 GB](fast-catch-up.md#a-resize-with-15-gb) |
 | Catch-up | 2 to 7 | It [depends on the load](../../docs/performance.md#mysql-catch-up). |
 | Warm-up, after the catch-up | Under 2 | At most `warm_up_timeout`, 10 min. InnoDB loads about 75 MB/s, so a pool above 45 GB can stay partly cold. |
@@ -937,3 +937,45 @@ Growths on separate machines, near a primary's saturation, from retained copies,
 
 On an 8-core machine, the sender alone uses 91 to 96% of a kernel queue of 6 or 40 MB/s, and the p99 of that queue is at most 2.0 ms. Beside 8 or 16 processes
 that never sleep (`--busy-processes 8 --background`), a relay's low priority leaves it 13 to 15% or 7 to 8% of a cap of 200 MB/s.
+
+### The copy alone in 0.5.0
+
+`python -m benchmarks.relay.copy_rate DIR grow:1 regrow:1 --gigabytes 4` copies a payments schema from an idle MySQL 8.4, with TLS and a cap of 200 MB/s,
+on the disk of one 32-core machine. The regrowth's basis lacks 10% of the payments. It runs no pacing and no check of the pages. All checksums were equal. A cell has the range of three runs, and the two series were over an hour apart.
+
+| Case | Target | Time / T, first series | Second series | Data / link bytes | CPU of the donor's relay, s/GB | Largest relay, MiB |
+|---|---|---|---|---|---|---|
+| Growth | 0.4 | 0.39 to **0.44** | 0.35 to 0.38 | 3.1 | 3.8 to 5.2 | 56 |
+| Regrowth | 0.25 | **0.47 to 0.75** | **0.37 to 0.42** | 6.9 | 2.7 to 4.0 | 115 |
+
+In these runs, [one thread](copy-rate.md#roofline) of each relay limited the rate.
+
+## Builds of 0.6.0
+
+### Growth on a shared disk at bfb3634a
+
+```sh
+python -m benchmarks.reference throttle-recipient --set io_capacity=200 warm_up_duration=18 baseline_duration=20 timeout=230
+```
+
+The recipients share disks of 100 MB/s, a limit that ackctl is not told, with a neighbor's primary and only acker. The versions alternated on an idle machine with 32 cores, and no write failed.
+0.5.0 ran with `--product d77f6bb0` and `timeout=120`, which ended each run during the copy, so its figures omit the later phases. The third pair had 0.5 (bfb3634a) and 2.0 cores of steal.
+
+| | Target | bfb3634a | 0.5.0, first 120 s |
+|---|---|---|---|
+| Time to `ready`, s | | 190, 191, 189 | Unfinished |
+| The copy's share of the spare bandwidth, % | | 85, 85, 84 | 23, 52, 31 |
+| The neighbor's p99 before, ms | | 8.4, 7.6, 9.0 | 8.9, 8.8, 16.1 |
+| Its p99 during the growth, ms | | 10.6, 9.8, 16.8 | 76, 84, 57 |
+| Its ratio | 1.25 | **1.27, 1.29, 1.87** | **8.5, 9.6, 3.5** |
+| Its worst 5 s | 2 | **24.5, 21.9, 18.9** | **10.5, 19.1, 5.5** |
+| Its longest stall, ms | | 237, 216, 207 | 97, 105, 98 |
+| Ratio of the growing cluster | 1.25 | 1.09, 1.15, **1.94** | **1.53**, 1.00, **2.12** |
+| `plan`'s estimate, s | Within 30% | **54** | **37, 38, 38** |
+
+The worst 5 s at bfb3634a are one stall as the copy ends. [Its fix](flat-latency.md#the-end-of-a-copy) lowered the longest commit from 191 ms to 20 and 26 ms at the small size.
+
+### Commits during a verification
+
+`python -m benchmarks.row_verification latency --size 150` ran with all servers on 4 cores of a machine that had other load, when a comparison could take 90% of the cores.
+At 500 writes/s, p99 rose from about 8 ms to between 19 and 63 ms during a verification of 5 s, with no failed write.

@@ -118,7 +118,7 @@ The copy is near its target, and three things outside it break the bound:
 
 ## The throttled disk, with the limiter's first interval fixed
 
-The manual has [the three runs](../../docs/performance.md#growth-on-a-shared-disk) at bfb3634a. **They took 189 to 191 s, against a limit of 101 to 103 s.** The link carried 1,082 to 1,101 MB for 5,740 to 5,766 MB.
+There were [three runs](earlier-measurements.md#growth-on-a-shared-disk-at-bfb3634a) at bfb3634a. **They took 189 to 191 s, against a limit of 101 to 103 s.** The link carried 1,082 to 1,101 MB for 5,740 to 5,766 MB.
 The times and the usage are the first run's. The third run had 0.5 cores of steal, and the cluster on unlimited disks had a ratio of 1.94 in it.
 
 | Phase | First, last recipient ended, s | Recipient's cores, of 4 | Its disk, MB/s read + written, of 100 each | Neighbor's p99 in each run, ms, from 8.4, 7.6, 9.0 |
