@@ -325,6 +325,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [A recovery carried out a withdrawn drain](bugs/recovery/restore-resumes-withdrawn-drain.md)
 - [The restore of an interrupted adoption created an empty cluster](bugs/recovery/restored-adoption-creates-a-cluster.md)
 - [A restored rollout made the recovery ignore the fleet file](bugs/recovery/restored-rollout-overrides-fleet-file.md)
+- [A resumed backup referred to a chunk that the bucket had lost](bugs/recovery/resumed-backup-refers-to-a-lost-chunk.md)
 - [After a restore, the status had the backup's K](bugs/recovery/restored-status-has-an-old-ack-count.md)
 
 ### Replication

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from ackctl.backup.chunks import StoredBlock, StoredSpan
+from ackctl.backup.chunks import StoredBlock, StoredSpan, omit_orphaned_indexes
 from ackctl.backup.errors import InvalidObjectError
 from ackctl.relay import codec
 from ackctl.relay.codec import PAGE_SIZE, Extent
@@ -55,3 +55,8 @@ async def test_only_equal_pages_at_the_same_file_offset_are_found(first_page):
     ]
     assert await pages.find_spans(create_offer("bc", first_page)) == []
     assert await pages.find_spans(create_offer("abc", first_page, path="b.ibd")) == []
+
+
+def test_index_of_a_missing_chunk_is_omitted():
+    names = ["run/0", "run/0.index", "run/1.index", "run/2"]
+    assert omit_orphaned_indexes(names) == ["run/0", "run/0.index", "run/2"]

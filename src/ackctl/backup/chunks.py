@@ -30,3 +30,9 @@ class StoredBlock(Struct, frozen=True, array_like=True):
 
 def get_chunk_name(backup_id: str, run_id: str, number: int) -> str:
     return f"{get_backup_directory(backup_id)}/{run_id}/{number:08}"
+
+
+def omit_orphaned_indexes(object_names: list[str]) -> list[str]:
+    """Return `object_names` without each index whose chunk is missing, so that no span refers to that."""
+    existing_names = set(object_names)
+    return [name for name in object_names if name.removesuffix(INDEX_SUFFIX) in existing_names]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock, get_chunk_name
+from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock, get_chunk_name, omit_orphaned_indexes
 from ackctl.backup.errors import StorageError
 from ackctl.backup.manifest import list_backup_objects, read_value
 from ackctl.engines.clone_stream import CloneStreamError, DonorConnection
@@ -78,7 +78,7 @@ class BackupRelay(StorageRelay):
         names = await self._repeat_request(
             lambda: list_backup_objects(self._repository, self._storage.backup_id)
         )
-        await self._stored_pages.add_chunks(names)
+        await self._stored_pages.add_chunks(omit_orphaned_indexes(names))
         uploads = (self._upload_chunks() for _ in range(UPLOAD_COUNT))
         await run_until_first_exit(self._read_stream(), self._collect_chunks(), *uploads)
         self._status.is_complete = True
