@@ -155,21 +155,41 @@ def check_snapshots(history: History) -> Iterator[str]:
             yield f"{snapshot} has a partial transfer or omits fsyncs"
 
 
+def list_wrong_accounts(
+    history: History, name: str, rows: dict[str, str], accounts: dict[int, tuple[int, int]]
+) -> Iterator[str]:
+    """The transfers in `rows` must have written each version of an account once, and explain its row."""
+    versions, balances = defaultdict(list), Counter()
+    for write in history.writes:
+        if write.key in rows:
+            balances.update(get_amounts(write))
+            for account, version in write.account_versions.items():
+                versions[account].append(version)
+    for account, (version, balance) in accounts.items():
+        if sorted(versions[account]) != list(range(1, version + 1)) or balances[account] != balance:
+            yield (
+                f"account {account} on {name} has version={version} and balance={balance}, but "
+                f"{len(versions[account])} transfers with the sum {balances[account]}"
+            )
+
+
 def check_transfers(history: History) -> Iterator[str]:
-    """The surviving transfers wrote each version of an account once, and explain its final row."""
     for instance, accounts in history.final_accounts.items():
-        versions, balances = defaultdict(list), Counter()
+        yield from list_wrong_accounts(history, instance, history.final_rows.get(instance, {}), accounts)
+
+
+def check_restores(history: History) -> Iterator[str]:
+    """A restore has whole transfers, every write up to its target, and no later or discarded one."""
+    primary_rows = history.final_rows[history.final_status["primary"]]
+    for restore in history.restores:
         for write in history.writes:
-            if write.key in history.final_rows.get(instance, {}):
-                balances.update(get_amounts(write))
-                for account, version in write.account_versions.items():
-                    versions[account].append(version)
-        for account, (version, balance) in accounts.items():
-            if sorted(versions[account]) != list(range(1, version + 1)) or balances[account] != balance:
-                yield (
-                    f"account {account} on {instance} has version={version} and balance={balance}, but "
-                    f"{len(versions[account])} transfers with the sum {balances[account]}"
-                )
+            value = restore.rows.get(write.key)
+            if value is None:
+                if write.outcome == "acknowledged" and write.end < restore.included_before:
+                    yield f"{restore} lacks {write}"
+            elif write.start > restore.excluded_after or value != primary_rows.get(write.key):
+                yield f"{restore} holds {write}, which is after its target or not on the primary"
+        yield from list_wrong_accounts(history, str(restore), restore.rows, restore.accounts)
 
 
 def is_sent_to_restarting_replica(history: History, write: Write) -> bool:
@@ -290,6 +310,7 @@ CHECKS = (
     check_read_outages,
     check_snapshots,
     check_transfers,
+    check_restores,
     check_known_outcomes,
     check_removal_proofs,
     check_availability,

@@ -37,11 +37,14 @@ class Experiment:
         return MysqlSession(address, self.fleet.get_mysql_account())
 
     def call_instance(self, name: str, operation: Callable):
-        """Run the coroutine function `operation` on a new session."""
         instances = self.history.statuses[-1]["instances"]
         address = next((instance["address"] for instance in instances if instance["name"] == name), "")
         if not address:
             raise ConnectionError(f"the status has no address for {name}")
+        return self.call_address(address, operation)
+
+    def call_address(self, address: str, operation: Callable):
+        """Run the coroutine function `operation` on a new session."""
 
         async def run_operation():
             session = self.create_session(address)

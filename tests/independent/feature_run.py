@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import json
 import random
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -12,13 +14,15 @@ from pathlib import Path
 
 import asyncmy
 
+from tests.independent.bucket import Bucket
 from tests.independent.clients import SESSION_ERRORS, read_login_file
 from tests.independent.experiment import Experiment, run_experiment
-from tests.independent.fleet import TIMEOUT, wait_until
+from tests.independent.fleet import ACKCTL, TIMEOUT, wait_until
 from tests.independent.history import Interval
 from tests.independent.instrumented_fleet import InstrumentedFleet, NoTargetError
 from tests.independent.privileged_load import PrivilegedLoad
 from tests.independent.production_load import ProductionLoad
+from tests.independent.store_commands import apply_fleet_file
 
 CLONE_SETTINGS = {
     "sim": 'max_clone_rate = "2700KiB/s"\nsim.data_size = "24MiB"\nsim.sync_before_ack = false\n',
@@ -34,6 +38,7 @@ CONTROLLER_FAULTS = ["kill_controller", "pause_controller"]
 
 class FeatureRun:
     recovery_timeout = 300  # A clone can be paced down to 1/64 of its cap.
+    bucket: Bucket  # Set by `enable_backups`.
 
     def __init__(
         self, experiment: Experiment, seed: int, settings: str = "", log_volumes: Sequence[Path] = ()
@@ -70,6 +75,22 @@ class FeatureRun:
             "reads from a primary": sum(read.is_from_primary for read in history.reads),
             "snapshots": len(history.snapshots),
         }
+
+    def run_slow_command(self, *arguments: str) -> subprocess.CompletedProcess:
+        """Run `ackctl` with the default `request_timeout`, and accept any exit code."""
+        command = [ACKCTL, *arguments, "--config", self.fleet.directory / "client.toml"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=self.recovery_timeout)
+
+    def format_settings(self, overrides: dict[str, object]) -> str:
+        """Return `settings` with the lab's small buffers and `overrides`, in which None removes a key."""
+        options = self.history.statuses[0]["spec"].get("mysql", {}).get("options", {})
+        values = {f"mysql.options.{name}": json.dumps(value) for name, value in options.items()}
+        values |= dict(line.split(" = ", 1) for line in self.settings.splitlines())
+        values |= {key: json.dumps(value) for key, value in overrides.items()}
+        return "".join(f"{key} = {value}\n" for key, value in values.items() if value != "null")
+
+    def declare_settings(self, overrides: dict[str, object] | None = None, tables: str = "") -> None:
+        apply_fleet_file(self.experiment, [], self.format_settings(overrides or {}) + tables)
 
     def list_instances(self) -> dict[str, dict]:
         return {instance["name"]: instance for instance in self.history.statuses[-1]["instances"]}
@@ -129,7 +150,7 @@ class FeatureRun:
         except NoTargetError:
             return  # The instance has no process yet.
         self.counts["faults"] += 1
-        if fault in ("kill", "power_loss", "wipe"):
+        if fault in ("kill", "power_loss", "lose_host", "wipe"):
             self.history.crashes.append((time.time(), name))
 
     def inject_random_faults(self, *names: str, allows_power_loss: bool = True) -> None:

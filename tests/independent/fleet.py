@@ -81,8 +81,8 @@ class Fleet:
         assert result.returncode == exit_code, result
         return result
 
-    def get_status(self) -> dict:
-        return json.loads(self.run_command("status", CLUSTER, "--json").stdout)["clusters"][0]
+    def get_status(self, cluster: str = CLUSTER) -> dict:
+        return json.loads(self.run_command("status", cluster, "--json").stdout)["clusters"][0]
 
     def get_events(self) -> list[dict]:
         return json.loads(self.run_command("events", CLUSTER, "--json", "--limit", "10000").stdout)["events"]

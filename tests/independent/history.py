@@ -56,6 +56,17 @@ class PrimarySample:
 
 
 @dataclass
+class Restore:
+    """The content of a cluster that was restored from the bucket."""
+
+    target: str
+    included_before: float  # It must hold each write that had succeeded by this time.
+    excluded_after: float  # It must lack each write that was sent after this time.
+    rows: dict[str, str] = field(default_factory=dict, repr=False)
+    accounts: dict[int, tuple[int, int]] = field(default_factory=dict, repr=False)
+
+
+@dataclass
 class Interval:
     start: float
     end: float
@@ -92,6 +103,7 @@ class History:
     # Planned changes without faults, so every write has a known outcome.
     planned_intervals: list[Interval] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
     # By instance and account: (version, balance).
     final_accounts: dict[str, dict[int, tuple[int, int]]] = field(default_factory=dict)
     declared_spec: dict[str, int] = field(default_factory=dict)

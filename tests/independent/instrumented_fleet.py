@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from ackctl.lab.faults import ActiveFault, AnyFault, FaultInjector
+from ackctl.lab.faults import ActiveFault, AnyFault, ChangeRow, FaultInjector
 from ackctl.lab.faults.targets import NoTargetError
 from ackctl.lab.fleet import FleetOptions, LocalFleet
 from ackctl.sim.faults import call_admin
@@ -26,7 +26,7 @@ class InstrumentedFleet(Fleet):
     def inject(self, kind: str, *names: str, **options: object) -> ActiveFault:
         """`kind` and `options` are those of docs/development/lab.md. The fault lasts until `heal`."""
         document = {"kind": kind, "target": names, **options}
-        return self.injector.inject(msgspec.convert(document, AnyFault))
+        return self.injector.inject(msgspec.convert(document, AnyFault | ChangeRow))
 
     def is_simulator_omitting_fsyncs(self, instance_directory: Path) -> bool:
         try:

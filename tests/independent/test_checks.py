@@ -5,7 +5,16 @@ import copy
 import pytest
 
 from tests.independent.checks import CHECKS, find_violations
-from tests.independent.history import History, Interval, PrimarySample, Read, Snapshot, Write, parse_gtid_set
+from tests.independent.history import (
+    History,
+    Interval,
+    PrimarySample,
+    Read,
+    Restore,
+    Snapshot,
+    Write,
+    parse_gtid_set,
+)
 
 
 def build_history() -> History:
@@ -55,6 +64,7 @@ def build_history() -> History:
         declared_spec={"replicas": 1},
         planned_intervals=[Interval(0, 9)],
         snapshots=[Snapshot("a", 3, 0, True)],
+        restores=[Restore("time", 5, 5, {"committed": "1"}, {0: (1, -1), 1: (1, 1)})],
         final_accounts={"a": {0: (2, -2), 1: (2, 2)}},
         final_status=status,
         final_rows={name: {"committed": "1", "pending": "2"} for name in ("p", "a")},
@@ -69,6 +79,10 @@ DEFECTS = [
     ("check_durability", lambda history: [rows.pop("committed") for rows in history.final_rows.values()]),
     ("check_durability", lambda history: history.final_rows["a"].update(committed="other")),
     ("check_durability", lambda history: history.final_rows.pop("a")),
+    ("check_restores", lambda history: history.restores.append(Restore("time", 5, 5))),
+    ("check_restores", lambda history: history.restores.append(Restore("time", 0, 5, {"pending": "2"}))),
+    ("check_restores", lambda history: history.restores.append(Restore("time", 0, 20, {"refused": "3"}))),
+    ("check_restores", lambda history: history.restores[0].accounts.update({0: (2, -2)})),
     ("check_refused_writes", lambda history: history.final_rows["p"].update(refused="3")),
     ("check_refused_writes", lambda history: history.reads.append(Read("refused", "3", "a", 30, 31))),
     (
