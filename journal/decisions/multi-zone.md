@@ -302,3 +302,17 @@ examined; a source whose recipients have vanished waits for 30 minutes.
 - While a lost replica's replacement is queued, the status still says that it "is replaced after replace_after".
 - Placement counts slots, so several MySQL primaries can share a host while others have only idle simulator instances.
 - An agent's cost grows with the number of other hosts that it shares a cluster with: it exchanges leases with each four times a second.
+
+## The night before a sale on separate machines
+
+### What one machine could not answer
+
+At ef49c158, 24 encrypted MySQL clusters on 12 agents filled one machine with 32 cores: 115 GiB and 24 cores. The median p99 ratio was 3.1, clones took 36 s instead
+of 14 s, and 3 clusters were unfinished after 300 s. On that machine a control without any resize already raises p99 [1.25 times](../../docs/performance.md#growth), because the hosts share it.
+
+1. **Are that ratio and that time the product's, or the shared machine's?** The smallest answer is the same fleet with each agent on its own machine:
+   12 hosts with 4 cores, 3 controllers with 2 and 2 load machines with 2, which is 58 cores. A second growth without a cap on the clones shows how near it comes to the disks and links.
+2. **Do the control plane and the time hold for 400 MySQL clusters?** They have 2,000 servers at the peak. An idle small server with 4 applier workers has 304 MB of private memory
+   (554 MB with 32), and its guard 14 MB, so they need over 600 GB. Measured on a busy machine, that server uses 0.037 cores, and its agent another 0.035 on one event loop.
+   An agent at 70% of a core therefore serves 20 servers, which gives 100 hosts. Each needs 1.5 cores at idle, one that the pacing leaves free, and one for the load and the clones: 4 cores.
+   This runs only after the first has worked, whose measurements can correct the size.
