@@ -428,6 +428,7 @@ async def test_slow_scan_of_the_dictionary_delays_no_suspect(mysql_cluster, monk
     monkeypatch.setattr("ackctl.engines.mysql.checks.periodic.INTERVAL", 0.1)
     monkeypatch.setattr("ackctl.engines.mysql.checks.dependent_tables.list_dependent_tables", scan_forever)
     (primary,) = await start_cluster(mysql_cluster)
+    primary.engine.request_table_scan(1)
     await get_result(is_scanning.wait())
     await primary.execute_as_root(NUMBERING)
     await primary.wait_for_status(lambda _: primary.engine.suspect_file.suspects)
