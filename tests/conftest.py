@@ -15,7 +15,7 @@ from tests.support.processes import kill_processes_in
 if TYPE_CHECKING:
     from ackctl.lab.fleet import LocalFleet
 
-pytest_plugins = ["tests.support.schedule", "tests.support.s3_server"]
+pytest_plugins = ["tests.support.schedule", "tests.support.admission", "tests.support.s3_server"]
 
 
 def pytest_configure(config: pytest.Config) -> None:

@@ -1,5 +1,6 @@
 """A pytest plugin that orders and selects tests by their recorded durations."""
 
+import functools
 import json
 from collections import defaultdict
 from pathlib import Path
@@ -30,6 +31,17 @@ def get_function_id(node_id):
     return node_id.partition("[")[0]
 
 
+@functools.cache
+def read_durations():
+    return json.loads(DURATIONS_PATH.read_text())
+
+
+def is_quick(item):
+    starts_servers = {"mysql", "etcd"} & {marker.name for marker in item.iter_markers()}
+    starts_fleet = {"start_fleet", "start_scenario", "mysqld_path"} & set(item.fixturenames)
+    return not (starts_servers or starts_fleet or get_function_id(item.nodeid) in read_durations())
+
+
 def interleave_groups(items, get_group, get_seconds):
     """Spread the duration of each group evenly over the result. Each group starts with its longest items."""
     groups, positions = defaultdict(list), {}
@@ -48,12 +60,7 @@ def pytest_collection_modifyitems(config, items):
 
     A MySQL fleet uses about two cores, so one in every worker would saturate the machine.
     """
-    durations = json.loads(DURATIONS_PATH.read_text())
-
-    def is_quick(item):
-        starts_servers = {"mysql", "etcd"} & {marker.name for marker in item.iter_markers()}
-        starts_fleet = {"start_fleet", "start_scenario", "mysqld_path"} & set(item.fixturenames)
-        return not (starts_servers or starts_fleet or get_function_id(item.nodeid) in durations)
+    durations = read_durations()
 
     def get_seconds(item):
         return durations.get(get_function_id(item.nodeid), UNRECORDED_SECONDS)
