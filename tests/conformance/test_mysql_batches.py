@@ -441,16 +441,30 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         await primary.engine.set_allowed_replicas(frozenset())
         await start_backlog(primary, replica)
 
+    async def apply_backlog():
+        await advance_batches(
+            replica, lambda status: status.lag_seconds == 0 and not status.is_applier_ordered
+        )
+
     await start_backlog(primary, replica)
-    for kill in 2 * [kill_worker, kill_statement, kill_branch_statements, kill_server, replace_agent]:
+    kills = [kill_worker, kill_statement, kill_branch_statements, kill_server, replace_agent]
+    for index, kill in enumerate(2 * kills):
         await primary.execute_as_root("CALL app.insert_rows(6000)")
         await advance_batches(replica, lambda status: not status.is_applier_ordered)
+        if index >= len(kills) and not batched_set:
+            # On a busy machine, every kill of the first round can precede the first commit of a batch.
+            await advance_batches(
+                replica, lambda status: status.purged_set - initial_set and not status.is_applier_ordered
+            )
         with pytest.raises(EngineError, match="not configured as replica"):
             await replica.execute_as_root("START REPLICA")
         await asyncio.sleep(rng.uniform(0, 0.15))
         await kill(replica)
         await check_copy()
     assert batched_set
+    # Each check discards the relay log, so every later iteration would receive this backlog again.
+    await apply_backlog()
+    await check_copy()
 
     is_interrupted, statement_count = True, 0
     while is_interrupted:
@@ -463,6 +477,6 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         await check_copy()
     assert statement_count > 10
 
-    await advance_batches(replica, lambda status: status.lag_seconds == 0 and not status.is_applier_ordered)
+    await apply_backlog()
     await finish_catch_up(primary, replica)
     assert await read_contents(replica) == await read_contents(primary)
