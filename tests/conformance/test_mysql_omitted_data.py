@@ -1,5 +1,6 @@
 """What a clone leaves out, as its donor and its recipient find it."""
 
+from ackctl.engines.mysql.checks import periodic
 from tests.support.engine_cluster import UNLIMITED_RATE, wait_until
 
 IS_CHECKPOINTED_QUERY = (
@@ -15,7 +16,11 @@ async def clone_instance(cluster, donor):
     return recipient
 
 
-async def test_tablespace_with_an_absolute_path_is_found_on_the_donor_and_on_a_recipient(mysql_cluster):
+async def test_tablespace_with_an_absolute_path_is_found_on_the_donor_and_on_a_recipient(
+    mysql_cluster, monkeypatch
+):
+    # The interval grows with a scan's duration, up to 60 s on a busy machine.
+    monkeypatch.setattr(periodic, "MAX_SCAN_INTERVAL", 1.0)
     (donor,) = await mysql_cluster.start_members(0, ack_count=None)
     await donor.execute_as_root(
         "CREATE TABLESPACE archive ADD DATAFILE %s; "
