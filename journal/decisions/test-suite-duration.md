@@ -37,3 +37,21 @@ profiled run, whose tests took about 940 s after their collection.
 - **Fixed waits.** An empty scenario has none that matters: it starts in 6 s on the simulator and 17 s on MySQL, and ends in 1 s. The lab's check
   for a listening port reads the kernel's whole socket table, which took 0.13 s a call beside 19,000 sockets.
 - **Parallel lint.** Only mypy takes more than a second, and only without its cache.
+
+## Timeouts on a saturated machine
+
+With 5,100 tests, a run had about one failure, each time in another test. Two partial runs logged the share of its timeout that each wait used.
+Other work took about 40% of the 32 cores in both, so the durations below are upper bounds.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| All workers and their commands were in one session, and so in one autogroup, beside hundreds of servers with one each. | A worker waited 0.93 ms per wakeup, and an agent 0.35 ms. | Each worker calls `setsid`. Under a higher load: 1.07 and 0.79 ms. |
+| The batch worker had 4 s for its start, as for each report. | It was killed about 20 times in one test. A busy host could never apply batches. | The start has 30 s. |
+| The memory test scanned the objects of every collected test. | Five samples exceeded 60 s, and the controller's leases expired. | `gc.freeze` after the collection. |
+| The longest tests, and later all MySQL scenarios, ran at once. One uses 1.4 cores at 200 writes/s, nearly all for its workload. | A load average of 290. | Each directory is spread over the run. A replay of the durations has at most 11 MySQL scenarios at once, not 24. |
+| The load's readers keep a former primary for all of `drain_timeout`. | 60 s of waits of 97 to 167 s, with a timeout of 180 s. | 10 s in the tests that do not examine the drain. |
+| A clone yields to all other processes by design, also to those of other tests. | At a load average of 430, relays waited 21 times as long as they ran. | The lab's waits have 270 s. |
+
+Not adopted: test fleets whose agents keep the normal priority and assume idle cores. In one simultaneous run of each, a primary's replacement took
+126 s unchanged, 110 s without the nice value, and 95 s with both changes. But the longest commit rose from 0.20 to 0.31 s, and no fault would meet a paced clone.
+An agent's start takes 1.2 s of CPU time, about half of the agents' total, in 1,000 modules of which none dominates.

@@ -39,6 +39,8 @@ from ackctl.transport.settings import SecuritySettings
 CLUSTER = "orders"
 PRIMARY, REPLICA, SECOND_REPLICA = "orders-1", "orders-2", "orders-3"
 WAIT_TIMEOUT = 60.0
+PROVISIONING_TIMEOUT = 240.0
+"""For the set-up of a test. A recipient has a tenth of the CPU weight of the other processes."""
 HOSTS = [f"127.255.{index // 250}.{index % 250 + 1}" for index in range(2000)]
 
 
@@ -122,9 +124,11 @@ class AgentHarness:
         await self.send_message(Configure(configuration))
         return configuration
 
-    async def confirm_configuration(self, name: str, **changes: Any) -> Observation:
-        configuration = await self.send_configuration(name, **changes)
-        return await self.wait_until(name, lambda seen: seen.confirmed_version == configuration.version)
+    async def confirm_configuration(
+        self, name: str, *, timeout: float | None = None, **changes: Any
+    ) -> Observation:
+        version = (await self.send_configuration(name, **changes)).version
+        return await self.wait_until(name, lambda seen: seen.confirmed_version == version, timeout)
 
     async def confirm_role(self, name: str, role: Role) -> Observation:
         return await self.confirm_configuration(
@@ -134,9 +138,11 @@ class AgentHarness:
     async def change_role(self, name: str, **changes: Any) -> Observation:
         return await self.confirm_role(name, replace(self.configurations[name].role, **changes))
 
-    async def wait_until(self, name: str, predicate: Callable[[Observation], object]) -> Observation:
+    async def wait_until(
+        self, name: str, predicate: Callable[[Observation], object], timeout: float | None = None
+    ) -> Observation:
         try:
-            async with asyncio.timeout(WAIT_TIMEOUT), self._has_report:
+            async with asyncio.timeout(timeout or WAIT_TIMEOUT), self._has_report:
                 await self._has_report.wait_for(
                     lambda: name in self.observations and predicate(self.observations[name])
                 )
@@ -166,7 +172,7 @@ class AgentHarness:
         return replace(CloneOrder(1, primary, primary, 1024**3, WAIT_TIMEOUT), **changes)
 
     async def bootstrap_primary(self, commit_timeout: float = WAIT_TIMEOUT) -> Observation:
-        await self.confirm_configuration(PRIMARY, provisioning=Bootstrap())
+        await self.confirm_configuration(PRIMARY, timeout=PROVISIONING_TIMEOUT, provisioning=Bootstrap())
         return await self.confirm_role(PRIMARY, PrimaryRole(1, commit_timeout, retains_logs=True))
 
     async def attach_replica(self, name: str) -> None:
@@ -179,7 +185,9 @@ class AgentHarness:
     async def create_cluster(self, *replicas: str, commit_timeout: float = WAIT_TIMEOUT) -> None:
         await self.bootstrap_primary(commit_timeout)
         for name in replicas:
-            await self.confirm_configuration(name, provisioning=self.create_clone_order())
+            await self.confirm_configuration(
+                name, timeout=PROVISIONING_TIMEOUT, provisioning=self.create_clone_order()
+            )
         for name in replicas:
             await self.attach_replica(name)
         await self.wait_until(

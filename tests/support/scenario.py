@@ -12,6 +12,7 @@ from asyncmy.errors import MySQLError
 
 from ackctl.api.client import ApiError
 from ackctl.engines.mysql.connection.sessions import connect_as_superuser
+from ackctl.lab.fleet import DEFAULT_TIMEOUT
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.waiting import wait_until
 from ackctl.relay.encoder import MAX_DATA_RATE_FACTOR
@@ -22,7 +23,7 @@ from tests.support.fleet_files import format_fleet_file
 from tests.support.statements import run_as_administrator
 
 CLUSTER = "payments"
-TIMEOUT = 180.0
+TIMEOUT = DEFAULT_TIMEOUT
 SUCCESS = "OK"
 SHORT_DRAIN_TIMEOUT = "10s"
 """The load's readers delay the stop of a former MySQL primary for all of drain_timeout, by default 60 s.

@@ -43,7 +43,8 @@ from ackctl.lab.waiting import wait_until
 
 __all__ = ["FleetOptions", "LocalFleet", "ProcessEntry"]
 
-DEFAULT_TIMEOUT = 180.0
+DEFAULT_TIMEOUT = 270.0
+"""Covers two paced clones on a saturated machine, but no wait for a timeout of 5 minutes."""
 LAUNCH_ATTEMPT_COUNT = 3
 
 

@@ -16,7 +16,7 @@ from ackctl.config.validation import ValidationError
 from ackctl.lab.experiment import Traffic
 from ackctl.lab.faults import AnyFault
 from ackctl.lab.faults.targets import ROLES, is_selector_valid
-from ackctl.lab.fleet import DEFAULT_TIMEOUT, FleetOptions
+from ackctl.lab.fleet import FleetOptions
 from ackctl.lab.jobs import AnyJob
 from ackctl.lab.local.layout import plan_hosts
 from ackctl.protocol import steps as planner_steps
@@ -25,6 +25,7 @@ from ackctl.protocol.names import convert_to_snake_case
 FLEET_TABLES = ("defaults", "limits", "hosts", "clusters")
 SPEC_COMMANDS = ("resize", "cancel", "apply")
 STEP_EVENT_KINDS = [convert_to_snake_case(name) for name in planner_steps.__all__]
+DEFAULT_STEP_TIMEOUT = 180.0
 
 
 def parse_signed_duration(text: str) -> float:
@@ -71,7 +72,7 @@ class ScenarioStep(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """When `fault` heals, while later steps run. By default it lasts until `heal` or the last step's end."""
     heal: bool = False
     wait: Literal["healed", "stable", "ready", "degraded", "blocked", "paused", "writes"] | None = None
-    timeout: float = DEFAULT_TIMEOUT
+    timeout: float = DEFAULT_STEP_TIMEOUT
     is_optional: bool = False
     """Continue if the event does not occur, no target exists, the action is refused or the job fails."""
 
@@ -82,7 +83,7 @@ class ScenarioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     local: FleetOptions = FleetOptions()
     traffic: Traffic = Traffic()
     steps: tuple[ScenarioStep, ...] = ()
-    timeout: float = DEFAULT_TIMEOUT
+    timeout: float = DEFAULT_STEP_TIMEOUT
     """The time that the clusters have to become ready after the last step."""
     max_p99_ratio: Annotated[float, Meta(gt=0)] | None = None
     """The run fails if p99 during a scale-up reaches this multiple of its baseline."""
