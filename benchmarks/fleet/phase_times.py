@@ -25,7 +25,10 @@ def read_end_times(client: Client, started_at: float) -> dict[str, EndTimes]:
     times: dict[str, dict[str, float]] = {}
     for event in read_events(client, tuple(PHASES_BY_LAST_EVENT), started_at):
         if event.cluster and (phase := PHASES_BY_LAST_EVENT.get(event.kind)):
-            times.setdefault(event.cluster, {})[phase] = event.time - started_at
+            end_times = times.setdefault(event.cluster, {})
+            # A repair after the resize has the same events.
+            if PHASES[-1] not in end_times:
+                end_times[phase] = event.time - started_at
     names = [name for name, end_times in times.items() if len(end_times) == len(PHASES)]
     return {name: times[name] for name in sorted(names, key=lambda name: times[name][PHASES[-1]])}
 

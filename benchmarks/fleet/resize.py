@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import psutil
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from ackctl.config.limits import FleetLimits
 from ackctl.lab.experiment import Experiment, Traffic, run_experiment
 from ackctl.lab.faults import Kill, Pause
 from ackctl.lab.fleet import FleetOptions
+from ackctl.lab.load.generator import RATES_PER_WORKER
 from ackctl.lab.local.mysql import ensure_application_account
 from ackctl.lab.verdict import Verdict
 from benchmarks.deployment import SIM_RATES
@@ -42,6 +44,7 @@ SETUP_LIMITS = FleetLimits(clones_per_host=4)
 FAULT_INTERVAL_SHARE = 0.15
 """Of the planned duration, before each fault."""
 CONTROLLER_FAULT_DURATION = 10.0
+MIN_WORKER_RATE = 2000.0
 SALE_DURATION = 15.0
 MAX_PROBLEM_LENGTH = 200
 
@@ -71,6 +74,8 @@ def start_fleet(
     traffic = Traffic(cluster_rates={name: profile.write_rate for name, profile in profiles.items()})
     declared = Fleet(clusters=sale.build_specs(profiles, options.engine, is_setup=True), limits=SETUP_LIMITS)
     with contextlib.ExitStack() as stack:
+        # The hot simulator cluster gets a load process of its own, so that neither delays the other's writes.
+        stack.enter_context(mock.patch.dict(RATES_PER_WORKER, sim=max(options.hot_rate, MIN_WORKER_RATE)))
         experiment = stack.enter_context(
             run_experiment(directory, declared, fleet_options, traffic, print_line=lambda _: None)
         )
@@ -137,12 +142,14 @@ def report_verdict(verdict: Verdict, lost_clusters: set[str]) -> None:
     for phase in ("growth", "shrink"):
         print_figure(f"{phase} 50/90/100%", sale_report.describe_latencies(latencies, phase, other_clusters))
     print_figure("hot p50/p99/5 s/stall", sale_report.describe_hot_cluster(latencies))
+    histories = (verdict.histories[name] for name in other_clusters - {sale.HOT_CLUSTER})
+    print_figure("send delay", sale_report.describe_send_delays(histories))
     stalls = [item.longest_stall for name in lost_clusters for item in latencies[name].values()]
     print_figure(
         "failed",
-        f"{sale_report.count_failed_writes(latencies, lost_clusters)} in {len(lost_clusters)} "
+        f"{sale_report.describe_failed_writes(latencies, lost_clusters)} on {len(lost_clusters)} "
         f"clusters of the lost host (stall {max(stalls, default=0):.1f} s), "
-        f"{sale_report.count_failed_writes(latencies, other_clusters)} elsewhere",
+        f"elsewhere {sale_report.describe_failed_writes(latencies, other_clusters)}",
     )
     problems = [f"{item.cluster}: {item.message}" for item in verdict.report.violations] + verdict.problems
     success_count = sum(cluster.success_count for cluster in verdict.report.clusters)

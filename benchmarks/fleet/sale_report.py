@@ -3,10 +3,12 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+import numpy as np
 
 from ackctl.config.limits import FleetLimits
-from ackctl.lab.load import LatencySummary
+from ackctl.lab.load import History, LatencySummary, Outcome
 from benchmarks.fleet.phase_times import TAIL_SHARE, describe_distribution
 from benchmarks.fleet.sale import HOT_CLUSTER, NORMAL_SIZE, SALE_SIZE, Profile, RolloutRecord
 
@@ -16,7 +18,7 @@ Latencies = Mapping[str, Mapping[str, LatencySummary]]
 MAX_P99_RATIO = 2.0
 MAX_STATUS_DURATION = 1.0
 MIN_ACTIVITY_SHARE = 0.01
-MAX_HALT_LENGTH = 110
+MAX_HALT_LENGTH = 70
 
 
 def compute_link_bound(
@@ -42,7 +44,7 @@ def describe_rollout(record: RolloutRecord) -> str:
     if rollout.ready_by:
         parts.append(f"deadline {rollout.ready_by - rollout.start_at:.0f} s")
     parts.append(
-        f"{len(record.halts)} resumes" + "".join(f" ({halt[:MAX_HALT_LENGTH]})" for halt in record.halts[:1])
+        f"{len(record.halts)} resumes" + "".join(f" ({halt[:MAX_HALT_LENGTH]})" for halt in record.halts[:2])
     )
     return "; ".join(parts)
 
@@ -115,6 +117,20 @@ def describe_hot_cluster(latencies: Latencies) -> str:
         for phase, item in latencies[HOT_CLUSTER].items()
         if phase in ("baseline", "growth", "sale", "shrink")
     )
+
+
+def describe_send_delays(histories: Iterable[History]) -> str:
+    """Return how late the load sent its writes. In clusters with idle connections, that is its own pause."""
+    writes = np.concatenate([history.select_writes(Outcome.SUCCEEDED) for history in histories])
+    delays = writes["sent"] - writes["scheduled"]
+    return f"p99 {1000 * np.quantile(delays, 0.99):.1f} ms, longest {1000 * delays.max():.0f} ms"
+
+
+def describe_failed_writes(latencies: Latencies, clusters: Collection[str]) -> str:
+    counts = Counter[str]()
+    for name in clusters:
+        counts.update({phase: summary.failed_count for phase, summary in latencies[name].items()})
+    return ", ".join(f"{count} in {phase}" for phase, count in (+counts).items()) or "none"
 
 
 def count_failed_writes(latencies: Latencies, clusters: Collection[str]) -> int:

@@ -22,6 +22,7 @@ SCHEDULE_INTERVAL = 0.05
 """Arrivals are drawn, and timeouts checked, once per this duration."""
 TIMER_RESOLUTION = 0.001
 MAX_PLAN_SIZE = 1 << 26
+FULL_COLLECTION_THRESHOLD = 1_000_000
 
 
 class WorkerPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -135,6 +136,7 @@ async def run_worker() -> None:
 
 def main() -> None:
     raise_open_file_limit()
-    # A full collection of the imported modules would pause the process and appear as commit latency.
+    # A full collection visits every connection, so its pause would appear as commit latency.
     gc.freeze()
+    gc.set_threshold(*gc.get_threshold()[:2], FULL_COLLECTION_THRESHOLD)
     uvloop.run(run_worker())
