@@ -80,6 +80,18 @@ def test_disconnected_replica_without_a_quorum_waits_for_the_other_agents(
     assert kinds & FAILOVER == expected_kinds
 
 
+@pytest.mark.parametrize("is_host_lost", [False, True])
+def test_failover_says_whether_the_host_is_lost(is_host_lost):
+    cluster = PlannedCluster()
+    observations = {name: replace(item, **DISCONNECTED) for name, item in cluster.get_observations().items()}
+    observations["db-1"] = replace(observations["db-1"], state=InstanceState.UNRESPONSIVE)
+    if is_host_lost:
+        del observations["db-1"]
+    progress = advance_record(cluster.record, observations, 100, RecordingResources(cluster.resources, 100))
+    (step,) = (step for step in progress.steps if isinstance(step, steps.StartFailover))
+    assert step.is_host_lost == is_host_lost
+
+
 def test_refused_step_is_reported_and_does_not_hold_up_a_failover(monkeypatch):
     cluster, plan_tracking = PlannedCluster(), tracking.plan_tracking
     monkeypatch.setattr(

@@ -31,6 +31,7 @@ from ackctl.controller.rollouts.status import create_rollout_status
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import request_decommission
+from ackctl.protocol.steps import StartFailover
 from tests.support.api_statuses import create_status
 
 SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1)
@@ -132,6 +133,30 @@ def test_outage_between_two_polls_halts_only_for_a_changed_cluster_and_only_once
     run.rollout = resume_rollout(run.rollout, (), event.sequence)
     run.advance_time(events=[replace(event, cluster="a")])
     assert run.rollout.halt is None
+
+
+@pytest.mark.parametrize(
+    ("replicas", "canary_duration", "is_host_lost", "is_halted"),
+    [(4, 0, True, False), (4, 0, False, True), (4, 60, True, True), (1, 0, True, True)],
+    ids=["growth", "the host answers", "canary", "shrink"],
+)
+def test_failover_halts_unless_a_growth_loses_a_host(replicas, canary_duration, is_host_lost, is_halted):
+    change = compare_specs(SPEC, replace(SPEC, replicas=replicas))
+    run = SimulatedRollout(change=change, canary_duration=canary_duration)
+    run.advance_time()
+    run.complete_resizes("a")
+    step = StartFailover("test", is_host_lost=is_host_lost)
+    event = api.Event(
+        sequence=5,
+        time=0,
+        cluster="a",
+        kind=step.kind,
+        message="",
+        actor="",
+        details=msgspec.to_builtins(step),
+    )
+    run.advance_time(events=[event])
+    assert bool(run.rollout.halt) == is_halted
 
 
 def test_unobserved_canary_does_not_pass():

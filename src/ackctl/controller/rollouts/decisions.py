@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ackctl.api.types import ClusterStatus, Event
 from ackctl.config.validation import ValidationError
 from ackctl.controller.rollouts.changes import apply_change, is_change_complete
+from ackctl.controller.rollouts.creation import is_additive
 from ackctl.controller.rollouts.health import find_halt, find_problem
 from ackctl.controller.rollouts.state import HostDrain, Rollout
 from ackctl.protocol.commands import CommandError
@@ -58,7 +59,8 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     problems = {status.name: problem for status in statuses if (problem := find_problem(rollout, status))}
     unhealthy_since = {name: inputs.unhealthy_since.get(name, now) for name in problems}
     durations = {name: now - since for name, since in unhealthy_since.items()}
-    if halt := find_halt(rollout, problems, durations, inputs.events):
+    events = (event for event in inputs.events if not _is_tolerated_host_loss(rollout, event, now))
+    if halt := find_halt(rollout, problems, durations, events):
         return RolloutDecision(replace(rollout, halt=halt))
     healthy_names = {status.name for status in statuses if status.is_gate_open} - problems.keys()
     rollout = rollout.replace_states(
@@ -78,6 +80,16 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     if len(healthy_names) == len(changed_names):
         rollout = _skip_outdated_clusters(_start_clusters(rollout, inputs), inputs.records)
     return RolloutDecision(rollout, unhealthy_since)
+
+
+def _is_tolerated_host_loss(rollout: Rollout, event: Event, now: float) -> bool:
+    """A large fleet loses hosts during a long growth, and a halt would only withhold the added replicas."""
+    return (
+        bool(event.details.get("is_host_lost"))
+        and event.cluster in rollout.entries
+        and is_additive(rollout.get_change(event.cluster))
+        and have_canaries_passed(rollout, now)
+    )
 
 
 def _skip_decommissioned_clusters(rollout: Rollout, records: Mapping[str, ClusterRecord]) -> Rollout:

@@ -73,7 +73,10 @@ def _plan_lost_primary(view: ClusterView, primary: InstanceRecord) -> Decision:
         cause = f"{', '.join(unobserved_names)} may still replicate from it"
         reason = PrimaryUnreachable(view.record.name, primary.name, primary.placement.host, cause)
         return (Blocked if view.is_past_grace_period(primary) else Wait)(reason, deadline)
-    return StartFailover(f"the controller and the replicas have lost {primary.name}")
+    return StartFailover(
+        f"the controller and the replicas have lost {primary.name}",
+        is_host_lost=primary.name not in view.observations,
+    )
 
 
 def _lacks_ackers(view: ClusterView) -> bool:

@@ -87,6 +87,8 @@ def _keep_former_primary(record: ClusterRecord, former_name: str, name: str) -> 
 class StartFailover(Step, frozen=True):
     cause: str
     is_primary_running: bool = False
+    is_host_lost: bool = False
+    """The primary's agent is unreachable too. A rollout reads this from the event."""
 
     def apply(self, record: ClusterRecord, now: float) -> ClusterRecord:
         failover = Failover(started_at=now, cause=self.cause, is_primary_running=self.is_primary_running)
