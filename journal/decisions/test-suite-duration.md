@@ -51,6 +51,7 @@ Other work took about 40% of the 32 cores in both, so the durations below are up
 | The longest tests, and later all MySQL scenarios, ran at once. One uses 1.4 cores at 200 writes/s, nearly all for its workload. | A load average of 290. | Each directory is spread over the run. A replay of the durations has at most 11 MySQL scenarios at once, not 24. |
 | The load's readers keep a former primary for all of `drain_timeout`. | 60 s of waits of 97 to 167 s, with a timeout of 180 s. | 10 s in the tests that do not examine the drain. |
 | A clone yields to all other processes by design, also to those of other tests. | At a load average of 430, relays waited 21 times as long as they ran. | The lab's waits have 270 s. |
+| Load generators and polls have fixed rates, so a delayed fleet also uses more CPU time. | At that load, a test of 39 s exceeded 180 s. | A slow test starts only below 1.5 runnable threads per core, or after 120 s. |
 
 Not adopted: test fleets whose agents keep the normal priority and assume idle cores. In one simultaneous run of each, a primary's replacement took
 126 s unchanged, 110 s without the nice value, and 95 s with both changes. But the longest commit rose from 0.20 to 0.31 s, and no fault would meet a paced clone.
