@@ -119,7 +119,7 @@ async def test_stream_reports_only_subscribed_clusters_and_sends_keepalives(agen
             for _ in range(3)
         ]
     assert reports[0].disk.file_system.free_size > 0
-    host_fields = {"disk": None, "mysqld_version": "", "spare_core_count": None}
+    host_fields = {"disk": None, "mysqld_version": "", "cpu_shortage": None, "spare_core_count": None}
     reports = [msgspec.structs.replace(report, **host_fields) for report in reports]
     assert Report(subscribed_clusters=("other",), protocol_version=PROTOCOL_VERSION) in reports
     assert reports.count(Report(protocol_version=PROTOCOL_VERSION)) == 2

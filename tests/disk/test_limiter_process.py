@@ -75,7 +75,10 @@ async def counters_path(tmp_path, monkeypatch):
 
 
 @pytest.fixture
-async def ensure_limiter(tmp_path, counters_path):
+async def ensure_limiter(tmp_path, counters_path, monkeypatch):
+    """A limiter exits without connections, so no timeout may close them while its process starts."""
+    monkeypatch.setattr(disk_limiters, "USAGE_TIMEOUT", WAIT_TIMEOUT)
+    monkeypatch.setattr("ackctl.engines.disk.client.ANSWER_TIMEOUT", WAIT_TIMEOUT)
     with contextlib.closing(disk_limiters.DiskLimiters(tmp_path)) as limiters:
         yield lambda: limiters.ensure_limiter(tmp_path, DiskCapacity()).socket_path
 
