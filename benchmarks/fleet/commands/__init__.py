@@ -1,0 +1,1 @@
+"""The duration of every command, through the CLI and through the API."""
