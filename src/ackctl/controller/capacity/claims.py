@@ -57,8 +57,9 @@ class ClaimLedger:
         """The holders of the form `<cluster>/<transaction>`."""
         self._uncommitted_counts: Counter[str] = Counter()
 
-    def count_uncommitted_claims(self, pool: str) -> int:
-        return self._uncommitted_counts[pool]
+    def get_uncommitted_counts(self) -> Mapping[str, int]:
+        """Return, by pool, the claims that the transactions in flight add."""
+        return self._uncommitted_counts
 
     def list_uncommitted_clusters(self, pool: str) -> list[str]:
         """Return the clusters whose transactions in flight add a claim to `pool`."""

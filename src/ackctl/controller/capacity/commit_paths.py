@@ -33,4 +33,4 @@ class CommitPathLedger:
 
     def count_neighbors(self, cluster: str, host: str) -> int:
         """Count the clusters other than `cluster` whose every commit waits for `host`."""
-        return self._cluster_counts[host] - (host in self._hosts_by_cluster.get(cluster, ()))
+        return self._cluster_counts.get(host, 0) - (host in self._hosts_by_cluster.get(cluster, ()))

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
@@ -36,7 +36,7 @@ from ackctl.controller.capacity.cpu import CpuLedger
 from ackctl.controller.capacity.donors import DonorOptions, omit_backlogged_hosts
 from ackctl.controller.capacity.memory import MemoryLedger, sum_reserved_memory
 from ackctl.controller.capacity.space import SpaceLedger
-from ackctl.controller.capacity.zones import rank_zones
+from ackctl.controller.capacity.zones import ZoneRank, rank_zones
 from ackctl.controller.retention_clock import RetentionClock
 from ackctl.controller.state.schema import QueuedClone, StoredHost
 from ackctl.protocol.basis import list_bases
@@ -273,7 +273,7 @@ class FleetResources:
     def find_reuse_obstacle(
         self, record: ClusterRecord, copy: InstanceRecord, engine_version: str
     ) -> str | None:
-        name, hosts = copy.placement.host, self._rank_hosts(record, None)
+        name, hosts = copy.placement.host, list(self._rank_hosts(record, None))
         if name not in hosts:
             return self._explain_exclusion(record, name)
         if not _can_clone(engine_version, version := self.get_mysqld_version(name)):
@@ -364,49 +364,57 @@ class FleetResources:
                 loads[name] = load
         return loads
 
-    def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> list[str]:
-        """Return the hosts that could receive an instance of `record` if they have room, the best first."""
-        candidates = [
-            (name, self.hosts[name].spec.zone, load)
-            for name, load in self._list_free_hosts(record, requested_host).items()
-            if is_host_selected(record.spec, self.hosts[name].spec) and self._has_memory(record, name)
-        ]
+    def _rank_hosts(self, record: ClusterRecord, requested_host: str | None) -> Iterator[str]:
+        """Yield the hosts that could receive an instance of `record` if they have room, the best first.
+
+        Most callers need only the first, so the hosts of a worse zone are compared only on demand.
+        """
+        loads, hosts_by_zone = self._list_free_hosts(record, requested_host), defaultdict(set)
+        for name in loads:
+            hosts_by_zone[self.hosts[name].spec.zone].add(name)
         recipient_counts = self._count_recipients()
-        zone_waves = self._count_zone_waves({zone for _, zone, _ in candidates}, recipient_counts)
-        zone_ranks = rank_zones(record, zone_waves)
-        basis_hosts = {basis.placement.host for basis in list_bases(record)}
-        ranks = (
-            (
-                zone_ranks[zone].risks,
-                name not in basis_hosts,
-                zone_ranks[zone],
-                recipient_counts[name] // self.limits.clones_per_host,
+
+        def is_suitable(name: str) -> bool:
+            return is_host_selected(record.spec, self.hosts[name].spec) and self._has_memory(record, name)
+
+        def rank_host(name: str) -> tuple[int, int, float, int, str]:
+            return (
+                recipient_counts.get(name, 0) // self.limits.clones_per_host,
                 # The clones that create a cluster copy almost nothing.
-                self.count_commit_neighbors(record, name) if record.completed_generation else 0,
-                load,
+                self._commit_paths.count_neighbors(record.name, name) if record.completed_generation else 0,
+                loads[name],
                 zlib.crc32(f"{record.name}/{name}".encode()),
                 name,
             )
-            for name, zone, load in candidates
-        )
-        return [rank[-1] for rank in sorted(ranks)]
+
+        zones = {zone for zone, names in hosts_by_zone.items() if any(map(is_suitable, names))}
+        basis_hosts = {basis.placement.host for basis in list_bases(record)}
+        groups: defaultdict[tuple[tuple[bool, ...], bool, ZoneRank], set[str]] = defaultdict(set)
+        for zone, rank in rank_zones(record, self._count_zone_waves(zones, recipient_counts)).items():
+            groups[rank.risks, False, rank] |= hosts_by_zone[zone] & basis_hosts
+            groups[rank.risks, True, rank] |= hosts_by_zone[zone] - basis_hosts
+        for group_rank in sorted(groups):
+            yield from filter(is_suitable, sorted(groups[group_rank], key=rank_host))
 
     def count_commit_neighbors(self, record: ClusterRecord, host: str) -> int:
         return self._commit_paths.count_neighbors(record.name, host)
 
     def _count_recipients(self) -> dict[str, int]:
         """By host. Without the transactions in flight, concurrent passes would all choose the same host."""
-        return {
-            name: self.space.recipients_by_host[name] + self.ledger.count_uncommitted_claims(SLOT_POOL + name)
-            for name in self.hosts
-        }
+        counts = dict(self.space.recipients_by_host)
+        for pool, count in self.ledger.get_uncommitted_counts().items():
+            if count and pool.startswith(SLOT_POOL):
+                name = pool.removeprefix(SLOT_POOL)
+                counts[name] = counts.get(name, 0) + count
+        return counts
 
     def _count_zone_waves(self, zones: set[str], recipient_counts: dict[str, int]) -> dict[str, int]:
         """Return how many times the unfinished clones of each zone fill its budget, or those of its hosts."""
-        host_counts, zone_counts = Counter[str](), Counter[str]()
+        host_counts, zone_counts = dict.fromkeys(zones, 0), dict.fromkeys(zones, 0)
         for name, host in self.hosts.items():
-            host_counts[host.spec.zone] += not host.is_cordoned
-            zone_counts[host.spec.zone] += recipient_counts[name]
+            if (zone := host.spec.zone) in zones:
+                host_counts[zone] += not host.is_cordoned
+                zone_counts[zone] += recipient_counts.get(name, 0)
         return {
             zone: zone_counts[zone]
             // min(self.limits.clones_per_zone, host_counts[zone] * self.limits.clones_per_host)
@@ -505,10 +513,7 @@ class FleetResources:
         is_urgent: bool = False,
     ) -> int:
         clone = self.create_queue_entry(record, recipient, sender, math.inf, is_urgent)
-        reserved_counts = self._count_uncommitted_claims(record)
-        reserved_counts.update(self._count_reservations(clone))
-        has_budgets = all(reserved_counts[pool] < self._count_free(pool) for pool in clone.pools)
-        if has_budgets and not self._find_saturated_host(clone, clone.pools, Counter()):
+        if self._has_budgets(record, clone) and not self._find_saturated_host(clone, clone.pools, Counter()):
             return 0
         return self.get_position(clone)
 
@@ -521,20 +526,26 @@ class FleetResources:
         counts.subtract(map(get_pool, self.ledger.get_claims(record.name)))
         return counts
 
-    def _count_reservations(self, candidate: QueuedClone) -> Counter[str]:
+    def _has_budgets(self, record: ClusterRecord, candidate: QueuedClone) -> bool:
         """Clones that outrank `candidate` reserve their hosts, and the wider budgets once those are free.
 
         Reserving the wider budgets earlier would let one busy host idle the whole fleet.
         """
-        counts: Counter[str] = Counter()
+        uncommitted_counts, counts = self._count_uncommitted_claims(record), Counter[str]()
+        free_counts = {pool: self._count_free(pool) - uncommitted_counts[pool] for pool in candidate.pools}
+
+        def has_unreserved_budgets() -> bool:
+            return all(counts[pool] < free_count for pool, free_count in free_counts.items())
+
         for clone in self.queue:
-            if clone.priority >= candidate.priority:
+            # Reservations only grow, so the rest of a long queue cannot change a refusal.
+            if clone.priority >= candidate.priority or not has_unreserved_budgets():
                 break
             if clone.cluster != candidate.cluster:
                 host_pools = [pool for pool in clone.pools if pool.startswith(HOST_CLONE_POOL)]
                 are_hosts_free = all(counts[pool] < self._count_free(pool) for pool in host_pools)
                 counts.update(clone.pools if are_hosts_free else host_pools)
-        return counts
+        return has_unreserved_budgets()
 
 
 def _list_replicas(record: ClusterRecord) -> list[InstanceRecord]:
