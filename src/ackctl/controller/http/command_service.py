@@ -29,6 +29,7 @@ from ackctl.controller.rollouts.submission import RolloutSubmission, create_no_o
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.changes import list_stored_changes
 from ackctl.controller.state.schema import StoredCluster, StoredHost, StoredLimits
+from ackctl.controller.time_slices import iterate_in_slices
 from ackctl.protocol.safety.guard.recovery import Rebuild
 
 STORE_TIMEOUT = 5.0
@@ -167,7 +168,7 @@ class ChangeService:
         observations = await self._queries.collect_observations(existing_names)
         records, results, cluster_changes = [], [], {}
         fleet_changes: list[KeyChange] = []
-        for edit in edits:
+        async for edit in iterate_in_slices(edits):
             value, _ = edit.compute_value()
             results.append(transaction.create_result(edit, value))
             previous = transaction.get_stored_value(edit)

@@ -29,6 +29,7 @@ from ackctl.controller.state.schema import (
     decode_entry,
 )
 from ackctl.controller.state.writer import commit_cluster
+from ackctl.controller.time_slices import iterate_in_slices
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.safety.guard import Command, Transition, UnsafeTransitionError
 from ackctl.store.interface import ABSENT, Delete, Entry, Put
@@ -109,7 +110,7 @@ class IdempotentRequest:
     async def validate_edits(self, edits: Sequence[Edit]) -> None:
         """Raise an error with the problems of all edits, before any of them is stored."""
         errors: dict[int, Exception] = {}
-        for index, edit in enumerate(edits):
+        async for index, edit in iterate_in_slices(enumerate(edits)):
             try:
                 edit.compute_value()
             except EDIT_ERRORS as error:

@@ -20,6 +20,7 @@ from ackctl.api.rollouts import RolloutStatus
 from ackctl.controller.http.queries import QueryService
 from ackctl.controller.monitoring.certificates import CertificateMonitor
 from ackctl.controller.state.incidents import INCIDENTS
+from ackctl.controller.time_slices import iterate_in_slices
 
 METRICS_PATH = "/metrics"
 
@@ -321,14 +322,24 @@ def _create_gauge(
     return gauge
 
 
+class _FamilyCollector(Collector):
+    def __init__(self, family: Metric) -> None:
+        self._family = family
+
+    def collect(self) -> Iterator[Metric]:
+        yield self._family
+
+
 def add_routes(application: web.Application, queries: QueryService, certificates: CertificateMonitor) -> None:
     async def export_metrics(_request: web.Request) -> web.Response:
         fleet = await queries.get_fleet(api.Request())
         registry = CollectorRegistry()
-        registry.register(
-            SnapshotCollector(queries.get_local_statuses(), fleet, certificates.get_expiry_times())
-        )
+        statuses = await queries.get_local_statuses()
+        registry.register(SnapshotCollector(statuses, fleet, certificates.get_expiry_times()))
         ProcessCollector(registry=registry)
-        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+        parts = [
+            generate_latest(_FamilyCollector(item)) async for item in iterate_in_slices(registry.collect())
+        ]
+        return web.Response(body=b"".join(parts), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     application.router.add_get(METRICS_PATH, export_metrics)

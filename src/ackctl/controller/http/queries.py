@@ -29,6 +29,7 @@ from ackctl.controller.reconcile.supervisor import Supervisor
 from ackctl.controller.rollouts.status import add_rollouts, create_rollout_status
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredController
+from ackctl.controller.time_slices import iterate_in_slices
 from ackctl.protocol.configuration import Lifecycle
 from ackctl.protocol.lifecycle_commands import is_stopped_for_deletion
 from ackctl.protocol.observation import Observation
@@ -240,16 +241,20 @@ class QueryService:
             is_store_full=isinstance(write_error, StoreFullError),
         )
 
-    def get_local_statuses(self) -> list[api.ClusterStatus]:
+    async def get_local_statuses(self) -> list[api.ClusterStatus]:
         """Return the status of the clusters that this controller owns, without reading the store."""
-        return [reconciler.get_status() for reconciler in self._supervisor.reconcilers.values()]
+        return list((await self._create_owned_statuses(list(self._supervisor.reconcilers))).values())
 
     async def get_owned_status(self, request: OwnerRequest) -> api.StatusResponse:
         """Answer for those of the requested clusters that this controller owns."""
         if not await self._cache.wait_for_revision(request.revision, STORE_TIMEOUT):
             return api.StatusResponse(clusters=())
+        # The status of a changing cluster needs a plan, so the wait for other clusters must not repeat it.
+        statuses = {} if request.timeout else await self._create_owned_statuses(request.clusters)
+        statuses = {name: item for name, item in statuses.items() if item.reason_code != UNOBSERVED_CODE}
+        remaining_names = [name for name in request.clusters if name not in statuses]
         reconcilers, state_changes = self._supervisor.reconcilers, self._supervisor.context.state_changes
-        awaited_names = list(request.clusters)
+        awaited_names = list(remaining_names)
 
         def has_finished() -> bool:
             while awaited_names:
@@ -262,8 +267,18 @@ class QueryService:
             return True
 
         await state_changes.wait_until(has_finished, request.timeout or REPORT_TIMEOUT)
-        statuses = (reconcilers[name].get_status() for name in request.clusters if name in reconcilers)
-        return api.StatusResponse(clusters=tuple(statuses))
+        statuses |= await self._create_owned_statuses(remaining_names)
+        return api.StatusResponse(
+            clusters=tuple(statuses[name] for name in request.clusters if name in statuses)
+        )
+
+    async def _create_owned_statuses(self, names: Sequence[str]) -> dict[str, api.ClusterStatus]:
+        reconcilers = self._supervisor.reconcilers
+        return {
+            name: reconcilers[name].get_status()
+            async for name in iterate_in_slices(names)
+            if name in reconcilers
+        }
 
     async def get_owned_observations(self, request: OwnerRequest) -> ObservationsResponse:
         """Omit a cluster that awaits reports. A dry run would take its instances for lost."""

@@ -18,6 +18,7 @@ from ackctl.controller.rollouts.schedule import Durations, are_concurrent
 from ackctl.controller.rollouts.state import Rollout
 from ackctl.controller.state.cache import StoreCache
 from ackctl.controller.state.schema import StoredCluster
+from ackctl.controller.time_slices import iterate_in_slices
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.record import ClusterRecord
 from ackctl.protocol.steps import StartSwitchover
@@ -27,11 +28,11 @@ PASS_INTERVAL = 0.25
 """Between two decisions of a rollout. Until then a finished cluster counts toward `max_concurrent`."""
 
 
-def _list_changed_records(
+async def _list_changed_records(
     rollout: Rollout, clusters: Mapping[str, StoredCluster]
 ) -> dict[str, ClusterRecord]:
     records = {}
-    for name in rollout.list_clusters("pending", "changing"):
+    async for name in iterate_in_slices(rollout.list_clusters("pending", "changing")):
         # The rollout will skip a cluster that is gone, or that its change no longer fits.
         with contextlib.suppress(ValidationError, CommandError):
             if name in clusters:
@@ -43,12 +44,12 @@ async def estimate_durations(
     rollout: Rollout, cache: StoreCache, queries: QueryService, resources: FleetResources
 ) -> Durations:
     clusters = dict(cache.clusters.values)
-    records = _list_changed_records(rollout, clusters)
+    records = await _list_changed_records(rollout, clusters)
     competing_records = {
         name: record
         for other in cache.list_unfinished_rollouts()
         if other.name != rollout.name and are_concurrent(rollout, other, time.time())
-        for name, record in _list_changed_records(other, clusters).items()
+        for name, record in (await _list_changed_records(other, clusters)).items()
     }
     # The wait for a window depends on the start time, so `compute_finish_time` adds it.
     own_records = [
