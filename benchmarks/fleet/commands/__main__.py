@@ -15,6 +15,7 @@ from pathlib import Path
 from ackctl.api import types as api
 from ackctl.cli.lab import exit_on_signals
 from ackctl.config.fleet_file import Fleet, parse_fleet_file
+from ackctl.config.limits import FleetLimits
 from ackctl.lab.fleet import LocalFleet, describe_status
 from ackctl.lab.verdict import find_logged_exceptions
 from benchmarks.fleet.commands.cases import TIMEOUT, Case, list_changes, list_queries
@@ -33,6 +34,7 @@ INTERFACES: dict[str, Callable[[Case], Callable[[], object] | None]] = {
     "CLI": lambda case: case.run_command,
 }
 STATUS_INTERVAL = 2.0
+CREATION_LIMITS = FleetLimits(clones_per_host=8, clones_per_zone=256, clones_per_fleet=512)
 MIN_CLUSTER_COUNT, MIN_HOST_COUNT = 3, 9
 
 
@@ -77,8 +79,9 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> bool:
         f"controllers, {options.events} events, {options.backups} backups; wall / CPU / blocked seconds",
     )
     with open_modeled_fleet(directory, options.clusters, options.hosts, options.controllers) as fleet:
-        fleet.client.call(api.APPLY, api.ApplyRequest(clusters=declared.clusters))
+        fleet.client.call(api.APPLY, api.ApplyRequest(clusters=declared.clusters, limits=CREATION_LIMITS))
         print_figure("creation", f"{measure_duration(lambda: wait_until_ready(fleet.client, TIMEOUT)):.1f} s")
+        fleet.client.call(api.APPLY, api.ApplyRequest(limits=FleetLimits()))
         asyncio.run(write_events(fleet, list(declared.clusters), options.events))
         backup_url = asyncio.run(write_backups(fleet, declared.clusters["c0"], options.backups))
         for case in list_queries(fleet, options.clusters, backup_url):
