@@ -113,13 +113,19 @@ class ChangeService:
             raise
         is_dry_run = _is_dry_run(request)
         edits = submission.plan_rollout(edits, transaction.list_uncommitted_edits(), self._resources)
-        if submission.needs_estimate(is_dry_run):
-            await submission.schedule_rollout(self._queries, self._predict_resources(edits))
         if is_dry_run:
             if isinstance(request, api.DrainRequest) and not request.primaries_only:
                 names = list_drained_clusters(self._cache, request.hosts)
                 edits += (create_no_op_edit(self._cache, name) for name in names)
-            return submission.complete_response(await self._preview_edits(transaction, edits))
+            # The plan and the estimate of a rollout are independent, and each takes a core for seconds.
+            preview = asyncio.create_task(self._preview_edits(transaction, edits))
+            try:
+                await self._schedule_rollout(submission, edits, is_dry_run=True)
+                return submission.complete_response(await preview)
+            finally:
+                preview.cancel()
+                await asyncio.gather(preview, return_exceptions=True)
+        await self._schedule_rollout(submission, edits, is_dry_run=False)
         edits = submission.filter_edits(edits)
         await transaction.commit_selection(has_stored_rollout=submission.has_stored_rollout())
         # Hosts and limits come first, so that no cluster is placed among a part of the hosts.
@@ -127,6 +133,12 @@ class ChangeService:
         await submission.commit_rollouts()
         results += await transaction.commit_edits([edit for edit in edits if edit.kind == "cluster"])
         return submission.complete_response(api.ChangeResponse(results=tuple(results)))
+
+    async def _schedule_rollout(
+        self, submission: RolloutSubmission, edits: Sequence[Edit], *, is_dry_run: bool
+    ) -> None:
+        if submission.needs_estimate(is_dry_run):
+            await submission.schedule_rollout(self._queries, self._predict_resources(edits))
 
     async def list_backups(self, request: api.BackupsRequest, *, is_read_only: bool) -> BackupsResponse:
         await self._cache.catch_up(STORE_TIMEOUT)
