@@ -63,6 +63,20 @@ about 75 s, 26 MB on the link and 7 CPU s in each member's relay; with a deleted
 In the scenario test a seeded clone sent 2.2 and 2.3 MB against 7.7 and 7.6 MB on a small encrypted MySQL (8.4 and 9.6), and 1.7 and 1.1 MB against 22.7 MB on the simulator.
 The time of a large growth and the download's effect on commits were not measured.
 
+### Off by default
+
+Seeding was first automatic, and was omitted only for a clone that writes already waited for. Its only timing was the slower one above, and a hung bucket could delay any other repair by 30 s.
+
+`benchmarks.seeding` then measured its best case, with a cap of 1 MB/s: [50 to 83 s against 120 to 139 s](../../docs/backups.md#measurements), in three alternating pairs on a busy machine.
+The seeded time rose with the rows that were added after the backup, by 14 MB on the link in 7 minutes. The relay needed 6 to 20% more CPU time, at rates so low that its fixed costs dominate.
+The run's own latency verdict means nothing, because its baseline of 426 ms includes the loading of the data.
+
+| Option | Result |
+|---|---|
+| Keep it automatic, except for repairs | The gain is shown only at 1/200 of the default cap, where CPU is no limit, and without a real bucket. A growth can also become the only possible acker after it has started. |
+| Drop the seed when writes begin to wait | A new message from the planner to a running relay. Not built. |
+| **`backup.seed_clones`, off by default, and never for a repair** | By default no clone reads the bucket. A run at the default cap against S3 could justify another default. |
+
 ## Measurement
 
 One run of `benchmarks.backup` on 12 cores at a load average of about 60 stored 790 MB as 134 MB. The backups took 10.5 and 27 s at 10 to 13 CPU s/GB, and the restores' copies 10.5 and 5.1 s at 9 to 10 CPU s/GB.
