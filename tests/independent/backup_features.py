@@ -74,6 +74,8 @@ def start_restore(run: FeatureRun, *options: str) -> tuple[str, str]:
         + run.format_settings({"removal_retention": "1s", "backup.url": None, "max_clone_rate": None})
     )
     assert (applied := run.run_slow_command("apply", str(path))).returncode == 0, applied
+    if run.counts["store lost"] or run.counts["store restored"]:  # recovery.md requires this confirmation.
+        assert (adopted := run.run_slow_command("adopt", name, "--create")).returncode == 0, adopted
     return name, result.stdout + result.stderr
 
 
