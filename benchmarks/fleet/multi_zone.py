@@ -29,6 +29,11 @@ SLOT_COUNT = 100
 SETUP_LIMITS = FleetLimits(clones_per_host=4, clones_per_zone=256, clones_per_fleet=512)
 SERVER_OPTIONS = {"innodb_io_capacity": "200", "replica_parallel_workers": "4"}
 """The default capacity hides a resize behind the page cleaner's stalls. Each worker costs 9 MB."""
+HOT_OPTIONS = {
+    "innodb_buffer_pool_size": "1G",
+    "innodb_redo_log_capacity": "1G",
+    "replica_parallel_workers": "16",
+}
 HOT_CONNECTION_COUNT = 128
 
 
@@ -46,9 +51,7 @@ def plan_profiles(options: argparse.Namespace) -> dict[str, sale.Profile]:
 def build_specs(options: argparse.Namespace, *, is_setup: bool = False) -> dict[str, ClusterSpec]:
     specs = {}
     for name, spec in sale.build_specs(plan_profiles(options), "mysql", is_setup=is_setup).items():
-        server_options = SERVER_OPTIONS | dict(options.server_options)
-        if name == sale.HOT_CLUSTER:
-            server_options |= dict(options.hot_options)
+        server_options = SERVER_OPTIONS | (HOT_OPTIONS if name == sale.HOT_CLUSTER else {})
         specs[name] = reduce_footprint(replace(spec, mysql=replace(spec.mysql, options=server_options)))
     return specs
 
@@ -169,23 +172,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--clusters", type=int, default=400, help="number of clusters")
     parser.add_argument("--size", type=float, default=100, help="mean MiB of a cluster's data")
     parser.add_argument("--clone-rate", type=float, default=2, help="max_clone_rate in MiB/s")
-    parser.add_argument("--hot-rate", type=float, default=500, help="writes/s on the hot cluster")
-    parser.add_argument(
-        "--other-rate", type=float, default=1500, help="writes/s on the others, by Zipf's law"
-    )
-    parser.add_argument("--min-rate", type=float, default=15, help="writes/s that every cluster has at least")
-    parser.add_argument("--baseline-duration", type=float, default=60, help="seconds; also of the sale")
+    parser.add_argument("--hot-rate", type=float, default=250, help="writes/s on the hot cluster")
+    parser.add_argument("--other-rate", type=float, default=600, help="writes/s on the others, by Zipf's law")
+    parser.add_argument("--min-rate", type=float, default=10, help="writes/s that every cluster has at least")
+    parser.add_argument("--baseline-duration", type=float, default=90, help="seconds; also of the sale")
     parser.add_argument("--timeout", type=float, default=900, help="seconds for each rollout")
-    for flag, scope in (("--server-option", "every server"), ("--hot-option", "the hot cluster")):
-        parser.add_argument(
-            flag,
-            nargs=2,
-            action="append",
-            default=[],
-            dest=f"{flag[2:].replace('-', '_')}s",
-            metavar=("NAME", "VALUE"),
-            help=f"a MySQL option of {scope}",
-        )
     run = argparse.ArgumentParser(add_help=False)
     run.add_argument("--start-time", type=float, required=True, help="Unix time of the growth")
     run.add_argument("--output", type=Path, required=True, help="receives the input of multi_zone_report")

@@ -133,8 +133,8 @@ def report_writes(loads: Sequence[LoadResult], lost_clusters: set[str]) -> bool:
     )
     print_figure(
         "failed",
-        f"{sale_report.count_failed_writes(latencies, lost_clusters)} in {len(lost_clusters)} clusters of "
-        f"the lost host, {sale_report.count_failed_writes(latencies, other_clusters)} elsewhere",
+        f"{sale_report.describe_failed_writes(latencies, lost_clusters)} on {len(lost_clusters)} clusters "
+        f"of the lost host; elsewhere {sale_report.describe_failed_writes(latencies, other_clusters)}",
     )
     problems = Counter(
         problem

@@ -131,7 +131,3 @@ def describe_failed_writes(latencies: Latencies, clusters: Collection[str]) -> s
     for name in clusters:
         counts.update({phase: summary.failed_count for phase, summary in latencies[name].items()})
     return ", ".join(f"{count} in {phase}" for phase, count in (+counts).items()) or "none"
-
-
-def count_failed_writes(latencies: Latencies, clusters: Collection[str]) -> int:
-    return sum(summary.failed_count for name in clusters for summary in latencies[name].values())

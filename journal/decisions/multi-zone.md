@@ -316,3 +316,6 @@ of 14 s, and 3 clusters were unfinished after 300 s. On that machine a control w
    (554 MB with 32), and its guard 14 MB, so they need over 600 GB. Measured on a busy machine, that server uses 0.037 cores, and its agent another 0.035 on one event loop.
    An agent at 70% of a core therefore serves 20 servers, which gives 100 hosts. Each needs 1.5 cores at idle, one that the pacing leaves free, and one for the load and the clones: 4 cores.
    This runs only after the first has worked, whose measurements can correct the size.
+
+The first run corrected that size. An agent used 0.04 cores for each server, and 12 hosts with 10 servers each were half busy, so 400 clusters get 120 hosts with 4 cores:
+17 servers and two thirds of a core for each agent. With 3 controllers of 4 cores and 9 load machines of 2, that is 132 machines and 510 cores.
