@@ -11,18 +11,21 @@ def get_instance_state(status, name):
 
 
 def test_copy_survives_a_network_pause_a_slow_recovery_and_an_agent_restart(start_scenario):
-    with start_scenario(clone_stall_timeout="8s") as scenario:
+    with start_scenario() as scenario:
         sim_settings = (
             {"sim": {"data_size": "4MiB", "recovery_time": "3s"}} if scenario.engine == "sim" else {}
         )
-        scenario.declare_slow_clones(8, replicas=3, **sim_settings)
+        scenario.declare_slow_clones(150, replicas=3, **sim_settings)
         scenario.wait_for_status(
             lambda status: any(item.clone and item.clone.copied_bytes for item in status.instances)
         )
         recipient = scenario.experiment.select_name("recipient")
         (donor,) = scenario.get_donors(recipient)
+        scenario.shorten_stall_timeout(8, (recipient,), duration=12)
         with scenario.inject(faults.Partition(recipient, peers=donor)):
             scenario.wait_for_status(lambda status: status.reason_code in ("clone_stalled", "clone_blocked"))
+        # At the first rate, MySQL's redo of the load's writes would take over a minute.
+        scenario.declare_slow_clones(2)
 
         def find_recovering_process():
             instance = scenario.fleet.get_instance(recipient)

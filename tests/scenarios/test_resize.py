@@ -76,14 +76,15 @@ def test_05_fewer_replicas_than_the_floor_are_rejected(start_scenario):
 
 
 def test_14_only_the_hung_clone_is_restarted(start_scenario):
-    with start_scenario(clone_stall_timeout="6s") as scenario:
+    with start_scenario() as scenario:
         # A replica that is added later cannot join the running chain, so it has another donor.
-        scenario.declare_slow_clones(15, replicas=3)
+        scenario.declare_slow_clones(150, replicas=3)
         scenario.wait_for_events("start_clone")
         scenario.declare(replicas=4)
         status = scenario.wait_for_status(lambda status: len(get_clone_progress(status)) == 2)
         slow, hung = get_clone_progress(status)
         [hung_donor] = scenario.get_donors(hung)
+        scenario.shorten_stall_timeout(6, (slow, hung), duration=15)
         with scenario.inject(faults.Pause(hung_donor)):
             scenario.inject(faults.Kill("controllers")).heal()
             scenario.wait_for_events("fail_clone")

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import operator
 import time
 import uuid
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -106,6 +107,26 @@ class Scenario:
         ratio = self.settings.get("sim", {}).get("compression_ratio", DEFAULT_COMPRESSION_RATIO)
         link_size = status.instances[0].data_size / (ratio if self.engine == "sim" else MAX_DATA_RATE_FACTOR)
         self.declare(max_clone_rate=f"{link_size // duration:.0f}B/s", **settings)
+
+    def shorten_stall_timeout(self, seconds, recipients, duration):
+        """Return once the running clones of `recipients` have advanced under the new clone_stall_timeout.
+
+        A busy machine can delay a relay's start by more than `seconds`. The rest takes about `duration`.
+        """
+
+        def get_copied_sizes(status):
+            return [
+                item.clone.copied_bytes for item in status.instances if item.name in recipients and item.clone
+            ]
+
+        def is_ordered():
+            orders = (self.fleet.get_instance(name).configuration.provisioning for name in recipients)
+            return all(order.stall_timeout == seconds for order in orders)
+
+        self.declare_slow_clones(duration, clone_stall_timeout=f"{seconds}s")
+        wait_until(is_ordered, "the new orders", TIMEOUT)
+        initial_sizes = get_copied_sizes(self.get_status())
+        self.wait_for_status(lambda status: all(map(operator.gt, get_copied_sizes(status), initial_sizes)))
 
     def finish(self):
         """Heal all faults, require a positive verdict, and return the errors of the scheduled writes."""
