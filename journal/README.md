@@ -94,6 +94,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Whether the regression tests of 0.4.0 can fail](decisions/regression-tests.md)
 - [Rejoining a deposed primary](decisions/rejoin.md)
 - [One clone stream through a chain of relays](decisions/relay-clone.md)
+- [The checks of release 0.6.0](decisions/release-check.md)
 - [A replica's health and lag](decisions/replica-health.md)
 - [The documented root session could bypass the log](decisions/restricted-administrator.md)
 - [A reader of the log could ack commits](decisions/foreign-ackers.md)
