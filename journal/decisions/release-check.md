@@ -8,7 +8,7 @@ A model ran these checks on builds between 9f52696f and 22cb6d12. Everything had
 ## An upgrade in mid-resize
 
 A fleet of d77f6bb0 (0.5.0) with six hosts and two controllers grew from 2 replicas at K=1 to 4 at K=2, under 200 transfers/s with default timeouts. Each agent had an installation of its own,
-which was replaced under its running relays and guards, and kept its settings file. The steps were those of [the manual](../../docs/deployment.md#upgrade): a store backup, the agents, the controllers, `restart` and `verify`.
+which was replaced under its running relays, and kept its settings file. The steps were those of [the manual](../../docs/deployment.md#upgrade): a store backup, the agents, the controllers, `restart` and `verify`.
 Both clones were running at each restart of a daemon.
 
 | Engine | Writes | Failed before `restart` | Failed in its switchover | Lost | Clones repeated, failovers |
