@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+import ackctl
 from ackctl.agent.primary.commit_meter import CommitMeter
 from ackctl.controller.monitoring.history import LatencyHistory
 from ackctl.controller.monitoring.measurement import ResizeMeasurement
@@ -84,10 +85,12 @@ def test_history_keeps_12_hours_with_their_peaks_in_bounded_memory(cluster):
         view = exceptions.get(now, healthy)
         view.now = now
         history.add_view(view)
-    size, _ = tracemalloc.get_traced_memory()
+    # The worker's other threads allocate too.
+    traces = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, f"{ackctl.__path__[0]}/*")])
     tracemalloc.stop()
+    size = sum(trace.size for trace in traces.traces)
     print(f"size={size} bytes")
-    assert size < 10_000
+    assert 0 < size < 10_000
     points = history.read_points(12 * HOUR, 48 * HOUR)
     assert (points[0].time, len(points)) == (36 * HOUR, 11 * 120)
     assert [point.time for point in points if point.has_outage] == [41 * HOUR]
