@@ -54,6 +54,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Foreign keys on MySQL 9.6](decisions/foreign-keys.md)
 - [Where the time of a MySQL growth goes](decisions/growth-time.md)
 - [The guard at the store writer](decisions/guard-at-the-writer.md)
+- [The promises of 0.6.0, and their verdicts](decisions/promise-check.md)
 - [How the checker knows who held a write](decisions/history-checker.md)
 - [Open sessions read stale rows while a hung volume blocked the agent](decisions/hung-volume-watchdog.md)
 - [Open sessions read stale rows while an instance's monitor was blocked](decisions/fallback-supervision.md)
