@@ -26,6 +26,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [Restart, deletion and release](decisions/cluster-lifecycle.md)
 - [Shared code and separate code](decisions/code-structure.md)
 - [The control plane at 400 and 4,000 clusters](decisions/control-plane-scale.md)
+- [The time of every command at 400 and 4,000 clusters](decisions/command-timings.md)
 - [How fast relays can copy](decisions/copy-rate.md)
 - [One stream, with workers over shared memory](decisions/relay-workers.md)
 - [A mass resize on machines that are short of CPU](decisions/cpu-pressure.md)
