@@ -47,7 +47,7 @@ The last four runs passed the assertions within their scenarios, most of which a
 | Brief 3 | A removal follows a proof that the others hold every acknowledged write. | Kept | Kept |
 | Brief 4 | K rises only for replicas that have caught up. | Kept, by the lab's checker | The same |
 | Brief 4 | p99 stays under twice its baseline. | Not measured here. The manual reports misses. | The same |
-| Brief 5 | A resize survives a killed or suspended controller. | Kept, by the lab's campaign | Barely exercised: one such fault, and none in the lab's two runs |
+| Brief 5 | A resize survives a killed or suspended controller. | Kept, by the lab's campaign | Not run: no seed drew that fault during a resize |
 | safety.md | A deposed primary serves no read after its successor's first commit. | Kept | Kept |
 | safety.md | A power loss of the primary or the donor during a clone, also a silent one, loses no write. | Kept | Kept for the primary |
 | safety.md | The cluster resumes after a power loss of every host. | Partly | Not run |
