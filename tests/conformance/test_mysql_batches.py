@@ -442,6 +442,8 @@ async def test_gtid_set_matches_the_data_after_each_kill(series_cluster, monkeyp
         await start_backlog(primary, replica)
 
     async def apply_backlog():
+        # Batches start only with a backlog, and MySQL's applier can empty it during check_copy.
+        await primary.execute_as_root("CALL app.insert_rows(500)")
         await advance_batches(
             replica, lambda status: status.lag_seconds == 0 and not status.is_applier_ordered
         )
