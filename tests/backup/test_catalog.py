@@ -230,6 +230,16 @@ async def test_retention_keeps_a_leased_backup_and_its_log(repository, tmp_path,
     assert await repository.list_names("backups") == ["017-15/manifest", "017-15/run/chunk"]
 
 
+async def test_retention_reads_the_lease_of_a_fleet_with_another_active_key(repository):
+    await write_run(repository, 0, 8)
+    for first, last in ((1, 2), (5, 6)):
+        await write_backup(repository, first, last)
+    other_repository = Repository(repository.store, BackupKeys([b"o" * 32, KEY]), "payments", "id")
+    await leases.write_lease(other_repository, "002-1")
+    await apply_retention(repository, await load_catalog(repository), 1000)
+    assert await get_intervals(repository) == [(2, 8)]
+
+
 async def test_a_backup_that_ends_after_the_archive_gets_all_archived_transactions(repository):
     """Its replica had received 12 transactions, but can have applied only 3."""
     await write_run(repository, 0, 10)

@@ -8,6 +8,7 @@ import pytest
 from ackctl.backup.access import BackupAccess
 from ackctl.backup.chunks import INDEX_SUFFIX, StoredBlock, get_chunk_name
 from ackctl.backup.keys import create_key_file
+from ackctl.backup.layout import get_manifest_name
 from ackctl.backup.leases import is_leased
 from ackctl.backup.repository import Repository
 from ackctl.protocol.backup import CloneSeed
@@ -56,6 +57,7 @@ async def test_only_unchanged_pages_are_taken(task):
 
 
 async def test_seed_leases_its_backup(task):
+    await task.open_repository().write(get_manifest_name(task.seed.backup_id), b"")
     seed = SeedReader(task, WorkerPool(lambda: 1.0), lambda: 1e9)
     async with asyncio.timeout(60):
         while not await is_leased(task.open_repository(), task.seed.backup_id):

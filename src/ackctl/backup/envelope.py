@@ -30,17 +30,24 @@ def seal_object(keys: BackupKeys, cluster_id: str, name: str, data: bytes | memo
     return header + cipher.encrypt(NONCE, data, _build_associated_data(header, cluster_id, name))
 
 
-def open_object(keys: BackupKeys, cluster_id: str, name: str, data: bytes) -> bytes:
-    """Return the plaintext of `data`, or raise InvalidObjectError."""
+def get_object_key(keys: BackupKeys, name: str, data: bytes) -> bytes:
+    """Return the key that the header of `data` names, or raise InvalidObjectError."""
     if len(data) < HEADER.size or not data.startswith(MAGIC):
         raise InvalidObjectError(f"{name} is truncated, or is not an object of an ackctl backup")
-    _, version, key_id, salt = HEADER.unpack_from(data)
+    _, version, key_id, _ = HEADER.unpack_from(data)
     if version != FORMAT_VERSION:
         raise InvalidObjectError(f"{name} has format {version}; this ackctl reads format {FORMAT_VERSION}")
     if (key := keys.keys_by_id.get(key_id)) is None:
         raise UnknownKeyError(
             f"{name} is encrypted with the key {key_id.hex()}, which is not in the key file; add that key"
         )
+    return key
+
+
+def open_object(keys: BackupKeys, cluster_id: str, name: str, data: bytes) -> bytes:
+    """Return the plaintext of `data`, or raise InvalidObjectError."""
+    key = get_object_key(keys, name, data)
+    *_, salt = HEADER.unpack_from(data)
     associated_data = _build_associated_data(data[: HEADER.size], cluster_id, name)
     try:
         return _derive_cipher(key, salt).decrypt(NONCE, memoryview(data)[HEADER.size :], associated_data)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from ackctl.backup.errors import BackupError, InvalidObjectError, ObjectNotFoundError, StorageError
-from ackctl.backup.layout import get_lease_name
+from ackctl.backup.layout import get_lease_name, get_manifest_name
 from ackctl.backup.manifest import read_value
 from ackctl.backup.repository import Repository
 
@@ -23,9 +23,12 @@ class Lease(msgspec.Struct, frozen=True):
 
 
 async def write_lease(repository: Repository, backup_id: str) -> None:
+    """Encrypt it with the manifest's key, because the backup's fleet can lack the reader's active key."""
     name, data = get_lease_name(backup_id), msgspec.msgpack.encode(Lease(time.time() + LEASE_DURATION))
     try:
-        await asyncio.wait_for(repository.write(name, data), WRITE_TIMEOUT)
+        async with asyncio.timeout(WRITE_TIMEOUT):
+            repository = await repository.select_object_key(get_manifest_name(backup_id))
+            await repository.write(name, data)
     except TimeoutError as error:
         raise StorageError(f"cannot write {repository.url}/{name} within {WRITE_TIMEOUT:g} s") from error
 

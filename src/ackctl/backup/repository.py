@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
-from ackctl.backup.envelope import open_object, seal_object
+from ackctl.backup.envelope import get_object_key, open_object, seal_object
 from ackctl.backup.keys import BackupKeys
 from ackctl.backup.object_store import ObjectStore
 
@@ -28,6 +28,11 @@ class Repository:
     async def read(self, name: str) -> bytes:
         sealed = await self.store.get(self._prefix + name)
         return await asyncio.to_thread(open_object, self.keys, self.cluster_id, name, sealed)
+
+    async def select_object_key(self, name: str) -> "Repository":
+        """Return a repository for the same objects, with only the key that encrypts the object `name`."""
+        key = get_object_key(self.keys, name, await self.store.get(self._prefix + name))
+        return Repository(self.store, BackupKeys([key]), self.cluster_name, self.cluster_id)
 
     async def list_names(self, directory: str) -> list[str]:
         """Return the sorted names of all objects below `directory`, relative to it."""
