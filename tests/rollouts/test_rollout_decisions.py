@@ -31,7 +31,9 @@ from ackctl.controller.rollouts.status import create_rollout_status
 from ackctl.protocol import commands
 from ackctl.protocol.configuration import Disposition
 from ackctl.protocol.lifecycle_commands import request_decommission
-from ackctl.protocol.steps import StartFailover
+from ackctl.protocol.observation import Notice
+from ackctl.protocol.safety.invariant import Member
+from ackctl.protocol.steps import RecordNotice, StartFailover
 from tests.support.api_statuses import create_status
 
 SPEC = ClusterSpec(engine="sim", replicas=2, ack_count=1, ack_floor=1)
@@ -72,6 +74,11 @@ class SimulatedRollout:
                 self.records[name], completed_generation=self.records[name].generation
             )
         return self.advance_time()
+
+
+def create_step_event(step):
+    details = msgspec.to_builtins(step)
+    return api.Event(sequence=5, time=0, cluster="a", kind=step.kind, message="", actor="", details=details)
 
 
 def test_clusters_change_in_stages_and_revert_in_stages():
@@ -145,17 +152,22 @@ def test_failover_halts_unless_a_growth_loses_a_host(replicas, canary_duration, 
     run = SimulatedRollout(change=change, canary_duration=canary_duration)
     run.advance_time()
     run.complete_resizes("a")
-    step = StartFailover("test", is_host_lost=is_host_lost)
-    event = api.Event(
-        sequence=5,
-        time=0,
-        cluster="a",
-        kind=step.kind,
-        message="",
-        actor="",
-        details=msgspec.to_builtins(step),
-    )
-    run.advance_time(events=[event])
+    run.advance_time(events=[create_step_event(StartFailover("test", is_host_lost=is_host_lost))])
+    assert bool(run.rollout.halt) == is_halted
+
+
+@pytest.mark.parametrize(
+    ("replicas", "primary", "is_halted"),
+    [(4, "a-2", False), (4, "a-1", True), (1, "a-2", True)],
+    ids=["former primary", "primary", "shrink"],
+)
+def test_closed_gate_halts_a_growth_only_on_the_primary(replicas, primary, is_halted):
+    """A partitioned primary reports its closed gate when its host returns, long after the failover."""
+    run = SimulatedRollout(change=compare_specs(SPEC, replace(SPEC, replicas=replicas)), canary_duration=0)
+    run.advance_time()
+    run.complete_resizes("a")
+    run.records["a"] = replace(run.records["a"], primary=Member(primary, "incarnation"))
+    run.advance_time(events=[create_step_event(RecordNotice("a-1", Notice(1, "gate_closed", "")))])
     assert bool(run.rollout.halt) == is_halted
 
 

@@ -59,7 +59,7 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     problems = {status.name: problem for status in statuses if (problem := find_problem(rollout, status))}
     unhealthy_since = {name: inputs.unhealthy_since.get(name, now) for name in problems}
     durations = {name: now - since for name, since in unhealthy_since.items()}
-    events = (event for event in inputs.events if not _is_tolerated_host_loss(rollout, event, now))
+    events = (event for event in inputs.events if not _is_tolerated_host_loss(rollout, event, inputs))
     if halt := find_halt(rollout, problems, durations, events):
         return RolloutDecision(replace(rollout, halt=halt))
     healthy_names = {status.name for status in statuses if status.is_gate_open} - problems.keys()
@@ -82,14 +82,21 @@ def _advance_clusters(rollout: Rollout, inputs: RolloutInputs) -> RolloutDecisio
     return RolloutDecision(rollout, unhealthy_since)
 
 
-def _is_tolerated_host_loss(rollout: Rollout, event: Event, now: float) -> bool:
+def _is_tolerated_host_loss(rollout: Rollout, event: Event, inputs: RolloutInputs) -> bool:
     """A large fleet loses hosts during a long growth, and a halt would only withhold the added replicas."""
     return (
-        bool(event.details.get("is_host_lost"))
-        and event.cluster in rollout.entries
+        event.cluster in rollout.entries
+        and (bool(event.details.get("is_host_lost")) or _is_from_former_primary(event, inputs.records))
         and is_additive(rollout.get_change(event.cluster))
-        and have_canaries_passed(rollout, now)
+        and have_canaries_passed(rollout, inputs.now)
     )
+
+
+def _is_from_former_primary(event: Event, records: Mapping[str, ClusterRecord]) -> bool:
+    """A partitioned primary reports its closed gate when its host returns, which can follow the failover."""
+    record = records.get(event.cluster or "")
+    primary = record.primary if record and event.kind == "gate_closed" else None
+    return primary is not None and event.details.get("instance", primary.instance) != primary.instance
 
 
 def _skip_decommissioned_clusters(rollout: Rollout, records: Mapping[str, ClusterRecord]) -> Rollout:
