@@ -8,6 +8,7 @@ from ackctl.lab.model.random_search import ROW_SEEDS
 from ackctl.protocol import commands as record_commands
 from ackctl.protocol.reasons import Converged, FailoverUnsafe
 from ackctl.protocol.verification_reasons import CopiesDiffer
+from tests.support.known_issues import mark_known_issue
 from tests.support.model_schedules import run_until, run_until_idle, send_write
 
 
@@ -81,6 +82,23 @@ def test_clone_of_a_clone_of_a_wrong_primary_does_not_outvote_the_right_copy():
     commands.request_verification(world)
     run_until_idle(world)
     assert isinstance(get_reason(world), CopiesDiffer) and "db-1" in list_members(world)
+
+
+@mark_known_issue("a comparison does not verify a primary that was promoted as an unverified clone")
+def test_clones_that_were_found_equal_to_their_donor_outvote_it_after_it_changes():
+    world = liveness.create_ready_world(1, 1, 1)
+    commands.resize_cluster(world, 3, 1, 1)
+    run_until_idle(world)
+    commands.request_switchover(world, "db-3")
+    run_until_idle(world)
+    controller.store_record(world, record_commands.request_replacement(world.record, "db-1"))
+    run_until_idle(world)
+    commands.request_verification(world)
+    run_until_idle(world)
+    rows.change_row(world, "db-2")
+    commands.request_verification(world)
+    run_until_idle(world)
+    assert isinstance(get_reason(world), Converged) and "db-2" not in list_members(world)
 
 
 def test_rebuilt_copy_does_not_outvote_the_right_one_after_a_loss_of_the_store():
