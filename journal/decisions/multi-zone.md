@@ -319,3 +319,115 @@ of 14 s, and 3 clusters were unfinished after 300 s. On that machine a control w
 
 The first run corrected that size. An agent used 0.04 cores for each server, and 12 hosts with 10 servers each were half busy, so 400 clusters get 120 hosts with 4 cores:
 17 servers and two thirds of a core for each agent. With 3 controllers of 4 cores and 9 load machines of 2, that is 132 machines and 510 cores.
+
+### Method
+
+Each row of the results is from one run of `benchmarks.fleet.multi_zone`. The machines are virtual, on AMD EPYC, and their network is tunnelled through their own cores.
+Every database host has 4 cores, a disk capped at 125 MiB/s and a link at 1 Gbit/s, which ackctl is not told. The zones have no added delay.
+A cluster has about 220 MB, half of it the payments schema, and its clone a cap of 2 MiB/s. The load is the checker's transfers, which do not touch that schema.
+Servers have a buffer pool of 64 MiB and `innodb_io_capacity = 200`. Only in run C did the hot cluster have 1 GiB. With this little data, fixed costs dominate a clone.
+
+| | A (92302d22) | B (the same fleet afterward) | C (1f2ac704) |
+|---|---|---|---|
+| Clusters; hosts | 24; 12 | 24; 11 | 400; 120 |
+| Transfers/s of the hot cluster; of all | 500; 1,164 | 100; 764 | 250; 4,404 |
+| Difference | | No fault, and a cap of 200 MiB/s | |
+| Seconds from the request to the kill of a controller; the suspension of another; the loss of a host | 23; 55; 87 | | 114; 169; 224 |
+| Baseline, s | 60 | 45 | 90 |
+
+Each controller fault lasted 10 s. The lost host had the most primaries among those without a member of the hot cluster, and never returned.
+
+### Results
+
+Three values are the median, the 90th percentile and the maximum over the clusters. Latencies omit the lost host's clusters.
+
+| | Target | A | B | C |
+|---|---|---|---|---|
+| Acknowledged writes checked; violations | None | 746,208; 0 | 307,719; 0 | 6,065,481; 0 |
+| Failed writes in the lost host's clusters; longest stall | | 24; 3.0 s | | 40; 4.0 s |
+| Failed writes elsewhere | None | 0 | 0 | **9,695**, in 3 clusters |
+| p99 before, ms | | 25, 46, 78 | 21, 106, 152 | 25, 103, 305 |
+| p99 ratio of the growth | Median 1.25, all under 2 | **1.58, 2.57, 28** | **1.55, 2.69, 65** | **2.27, 6.92, infinite** |
+| Clusters over 2 | None | **3 of 16** | **4 of 24** | **222 of 385** |
+| Worst 5 s p99, ms | | 106, 293, 3,575 | 78, 164, 1,560 | 219, 609, infinite |
+| Longest stall, ms | | 89, 181, 243 | 77, 120, 244 | 196, 440, 1,627 |
+| Ratio of the interval before the baseline, without a resize | | 0.78, 1.11, 1.27 | 0.96, 1.32, 1.39 | 1.15, 2.28, 7.32 |
+| Ratio at the new size, after the growth | | 1.48, 2.88, 13 | 0.94, 1.75, 2.37 | 1.76, 10.3, infinite |
+| Ratio of the shrink | | 1.05, 7.33, 51 | 0.78, 1.39, 2.67 | 1.59, 8.43, infinite |
+| Growth from the rollout's start, s | | 400 | 225 | 860 |
+| `plan`; the deadline, s | Within 30% | **174; 289** | 319; 504 | **294; 411** |
+| Computing the plan; the command, s | | 2.2; 1.5 | 3.7; 1.9 | 30; 23 |
+| Shrink; its plan, s | | 24; 9 | 11; 8 | 130; 25 |
+| `status`: median, p99, longest, s | Under 1 | 0.05, 0.13, **3.0** | 0.06, 0.14, 0.14 | 0.37, **1.02, 11.3** |
+| Requests over 1 s | None | **1 of 204** | 0 of 114 | **5 of 402** |
+| Resumes of a halted rollout | None | **1** | 0 | **13** |
+
+C's rollout started 91 s after the request for its plan. The driver's timeout of 900 s expired with one cluster left, so the same functions were called by hand to follow the rest and
+to shrink. No `status` was timed in between, and the sale lasted 79 s.
+
+### Where the time went
+
+The disks' limit is the size of all new copies over the write bandwidth that the baseline leaves on all hosts, and likewise for the links with the compressed size.
+The third limit lets every host send or receive `clones_per_host` streams at the cap all the time.
+
+| | A | B | C |
+|---|---|---|---|
+| Limit of the disks; of the links; of the caps, s | 9.0; 1.2; 63 | 9.4; 1.3; none | 13; 1.7; 98 |
+| Time over the disks' limit (target 1.25); over that of the caps | **44**; 6.4 | **24** | **66**; 8.8 |
+| Last clone has started: 50%, 90% and all clusters, s | 145, 267, 318 | 123, 170, 180 | 222, 360, 697 |
+| Has its data | 184, 318, 396 | 161, 216, 221 | 266, 433, 847 |
+| Has caught up | 189, 321, 400 | 163, 217, 225 | 269, 439, 858 |
+| Ready | 181, 321, 400 | 164, 217, 225 | 269, 439, 860 |
+| Clones; their mean and longest duration, s | 57; 42, 79 | 48; 32, 49 | 814; 47, 268 |
+| Share of the clone budget in use | 50% | 57% | 37% |
+| Unfinished clusters' time: awaiting the rollout; queued for `clones_per_host`; for a CPU | 18%; 35%; 1% | 32%; 34%; under 1% | 32%; 32%; 4% |
+| Cloning without a named limit; limited by a CPU; the cap; a disk | 16%; 11%; 7%; under 1% | 14%; 13%; under 1%; 1% | 12%; 9%; 4%; 2% |
+| A host's busy cores before; until 90% were ready | 1.47; 2.39 | 1.32; 2.14 | 1.45; 2.32 |
+| Of those: `mysqld`; agent; relays; disk limiter; the tunnel and others | 1.41; 0.38; 0.17; 0.13; 0.33 | 1.21; 0.38; 0.17; 0.13; 0.29 | 1.28; 0.50; 0.17; 0.13; 0.29 |
+| Cores in I/O wait; stolen | 0.12; 0.16 | 0.12; 0.19 | 0.09; 0.26 |
+| The median host's disk: busy; MiB/s written before and during | 32%; 21, 30 | 27%; 11, 27 | 26%; 16, 25 |
+| Its link, MiB/s sent | 0.8 | 1.0 | 0.7 |
+| Cores of a controller process | 0.10 | 0.10 | 0.64 |
+
+A's first three phases also count repairs after a cluster's resize, so their medians are too late.
+
+**Clusters mostly waited, and neither disks nor links were near their limits.** A clone of 31 MB on the link needs 15 s at its cap, but held its slots for a median of 39 s in C.
+In B, without the cap, the mean was still 32 s. Only 30 of C's 814 clones and 6 of A's 57 followed another in a chain: a recipient starts as soon as one slot is free, so most clusters use a donor twice.
+The canary took C's first 47 s, and `max_concurrent = 256` admitted the last cluster after 247 s.
+
+**The last were last because of their hosts.** C's last 10% took 421 s, half of the run. None of those 40 clusters was on the lost host, and their data was only 5% larger. Eleven hosts had the last clone of 27 of them.
+The five with three each had 3.3 busy cores, or 0.6 to 1.1 cores of steal, against medians of 2.2 and 0.17. They admitted few clones at a time, of which the longest took 152 to 268 s. The last cluster had one
+new replica after 150 s, and its second waited 9.5 minutes for a host with 0.2 idle cores. All recipients are placed when a cluster's resize begins, and a queued one never moves, although
+by then most hosts had no clone. In A the last cluster had a recipient on the host of the hot cluster's primary.
+
+### The answers
+
+1. **On separate machines the median ratio is 1.58 instead of 3.1, and still misses the target.** The time did not fall. The runs also differ in their disks, `innodb_io_capacity`, applier workers and lowest write rate.
+   A's hot cluster was still slow after the growth. It probably outgrew its buffer pool of 64 MiB, which was my mistake in the set-up.
+2. **The control plane holds, but the time and the latency do not.** No controller's machine averaged more than 1.5 of its 4 cores, no log had a traceback, and only the lost host's 5 primaries failed over.
+
+C's latencies do not isolate the clones. Without any resize, 43 clusters had a ratio over 2, and a host lost up to 2.4 cores to steal. Each host also went from 10 to 17 servers, and
+the median ratio was 1.76 when no clone ran. Until 90% were ready it was 1.92.
+
+The failed writes were in three of the four busiest clusters. The first two fell behind their load, until their median latency exceeded 6 s and writes met the timeout of 10 s.
+The third failed its writes within one second, for an unknown reason. The errors' texts were not kept. No gate's closure is in the event log.
+
+| Cluster | Failed writes | When | Its primary's host |
+|---|---|---|---|
+| Hot, 250/s | 7,084 | From 43 s before its own resize until its second clone, and again around the end of the fleet's growth | 2.9 busy cores and 0.8 to 0.9 stolen. With 0.1 stolen, in between, its p99 was 0.2 to 1 s. |
+| The second, 90/s | 2,604 | After the growth, and into the shrink | 2.7 busy and 1.1 stolen |
+| The fourth, 30/s | 7 | At the end of the growth | 1.5 busy and 2.4 stolen |
+
+Those hosts were saturated, but placement had given them new replicas like any other. Whether the clusters would have failed writes without the growth was not measured.
+
+### Open
+
+Nothing here was changed after run C. In the order of their likely gain:
+
+- Move a queued recipient to a host that can start it, and count a host's idle cores in placement. The tail is at most 421 s of 860.
+- Free a clone's slots when its stream ends, and prefer a whole chain to a single recipient.
+- All 13 halts were `latency_exceeded`, seven of them at under 30 ms against a bound of 20 to 23 ms. They came after every cluster had started, so they stopped nothing and only needed an operator.
+  A's halt, for the lost host's failover, was fixed by e957f757, and C had none of that kind.
+- Once, 36 s after the suspended controller had returned, the rollout reported that a cluster "would block" because its record was older than its agents' state, and advised `ackctl adopt`. No store had been
+  restored, and that cluster completed by itself. The estimate probably combined an older record with newer observations, which was not confirmed.
+- The `status` of 11 s coincides with the suspension of a controller, and two of 1.8 and 3.1 s with the start of 255 resizes.
