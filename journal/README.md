@@ -73,6 +73,7 @@ Add a line here for each new entry. `tests/harness/test_documents.py` checks tha
 - [An event ran twice, or not at all](decisions/missed-event-runs.md)
 - [Model checking the real planner](decisions/model-checking.md)
 - [Latency history, percentiles and resize reports](decisions/monitoring.md)
+- [The night before a sale on one machine](decisions/sale-on-one-machine.md)
 - [Checking the fleet resize across machines](decisions/multi-zone.md)
 - [Ending an acker's connection on MySQL](decisions/mysql-ack-receiver.md)
 - [The MySQL driver](decisions/mysql-driver.md)

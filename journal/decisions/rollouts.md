@@ -39,6 +39,9 @@ A poll of the status misses a gate that is closed for a second, and mistakes a s
 takeover. The status has only the mean wait for acks, and the baseline is one sample, hours old by the end of a
 clone. Twice a baseline of 1 ms would halt on the daily peak, hence the minimum bound. It has not been tuned on MySQL.
 
+[The loss of one host](sale-on-one-machine.md) halted a growth of 400 clusters. Without a deadline, the same change is no rollout and never halts. After the canaries, a change that only adds capacity
+therefore tolerates a failover from an unreachable host. The cluster's owner records that fact in the event, because the rollout's owner can notice the loss later. A shrink still halts.
+
 ## Estimates
 
 The dry run knows budgets but not stages. Two dry runs, with and without budgets, give the fleet's duration and each

@@ -154,3 +154,4 @@ The changes between the versions, which include the guard's check of each log sy
 `python -m benchmarks.fleet.resize --grow-all --omit-faults --hot-rate 2000 --other-rate 1000 --baseline-duration 10` grows 400 simulator clusters on 32 idle cores.
 The clone budget allows that in 100 s. No run ended within 600 s, set-up included: three of 0.5.0 and two of f070d672, each with about 19 cores busy.
 The timeout discarded their output, so they show no phase. With 6 clusters on a busy machine, clones of 10 s took 51 s, under pacing by a latency that had other causes.
+[The night before a sale](sale-on-one-machine.md) has replaced that case, and has the phases.
