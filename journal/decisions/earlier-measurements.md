@@ -979,3 +979,16 @@ The worst 5 s at bfb3634a are one stall as the copy ends. [Its fix](flat-latency
 
 `python -m benchmarks.row_verification latency --size 150` ran with all servers on 4 cores of a machine that had other load, when a comparison could take 90% of the cores.
 At 500 writes/s, p99 rose from about 8 ms to between 19 and 63 ms during a verification of 5 s, with no failed write.
+
+### The simulator's resize at f4a025af
+
+[This series](../../docs/performance.md#the-baseline-commit-and-the-manual-procedure) supersedes the rows of 0.2.0 and of the runbook in [the main job](#the-main-job).
+Its runs also replaced a replica and shrank the cluster. No write of ackctl failed in these phases, and its longest stall was 9 ms.
+
+| System | Replacement: time / T | Its p99 ratio | Shrink, s | Its p99 ratio |
+|---|---|---|---|---|
+| 0.6.0 (f4a025af) | 1.08, 1.07, 1.07 | 2.13, 1.24, 1.06 | 0.37, 0.30, 0.25 | 1.85, 1.30, 0.94 |
+| 0.5.0 (d77f6bb0), second and third run | 1.49, 1.07 | 1.17, 1.32 | 0.26, 0.22 | 1.36, 1.18 |
+| Runbook | 0.55 | Infinite: 9,363 to 11,098 writes failed | 0.26, 0.22, 0.25 | 11, 313, 259 |
+
+The series began with the run of 0.5.0 that timed out. Nothing checked whether its processes had all exited before the first runs of 0.6.0 and of the runbook, which were the worst of each.
