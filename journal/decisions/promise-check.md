@@ -79,3 +79,33 @@ The run with the slow disk had fsyncs of 500 ms. It passed, so its logs were del
 
 **Not checked.** MySQL's batches, log volumes and the scenarios `definer` and `privileged` did not run to the end. No scenario covers the retention of backups, the rotation of their key, a restore from a URL, `primary_zones`,
 `cross_zone_acks`, `throttle`, rollouts, adoption, upgrades or monitoring. The suite has the authors' tests of those. The lab's power loss drops only unsynced logs, so the fsyncs of a `file://` bucket are untested too.
+
+## The repetition after the last fixes
+
+At 61c1d14f, 14 runs with new seeds from 71507401 shared 32 otherwise idle cores, and divided all scenarios among them. No checked history lost a write.
+
+| Campaign | Runs | Acknowledged writes | Faults | Result |
+|---|---|---|---|---|
+| Independent, encrypted MySQL | 8 | 387,131 | 73 | Passed |
+| Independent, simulator | 2 | 154,874 | 57 | Passed |
+| The same, seed 71507425 | 1 | 184,782 | 4 | Timed out in its fourth scenario, before the check of its history |
+| Its five remaining scenarios, in a later run | 1 | 42,997 | 7 | Passed |
+| Lab, simulator and MySQL | 12 and 2 | | 101 and 18 | Passed |
+
+So each scenario that the verdicts above call "not run" or "partly" has now passed once, except `seed`, `silent_host`, `lost_object` and `verify` on the simulator, which had passed before.
+That includes MySQL's batches, log volumes, `definer` and `privileged`. A run draws only some of a scenario's faults, so the verdicts for single faults stand. The slow disk ended in a switchover on both engines.
+
+**The timeout.** A failover had promoted an unverified clone, and all other replicas descended from its donor. Two verifications found all copies equal. The donor's row was then changed.
+The cluster stayed `blocked` (`copies_differ`) and took writes, although the manual promised the donor's removal. A comparison verifies only replicas, so `_may_share_faults` distrusted every witness.
+Verifying a primary by a verified replica would be circular if that replica was itself verified against this primary, and a wrong rule deletes the only right copy.
+So the rule stays, the manual now states it, and `tests/model/test_rows.py` has an expected failure.
+
+## The model
+
+70,000 random schedules from seed 7000000, and 30,000 with `--restores` from 7100000, broke no safety property. Five never became ready. None is fixed, and three are expected failures in `tests/model/test_schedules.py`.
+
+| Seed | Schedule | Final state |
+|---|---|---|
+| 7011393, 7026383, 7063368 | A replacement during a growth that raises K to the replica count (4, 4 and 7), without a free host | `no_capacity`. In the first, one replica stands by, and the removal probably waits for its acks. |
+| 7104527 `--restores` | A store is lost while two members are wiped and a third cannot ack | The gate is closed, and the lost members keep their hosts. |
+| 7125568 `--restores` | Three restores of the store, an old disk and a failed log | The gate requires 3 acks and has 2, although the declared K is 2. |

@@ -56,3 +56,6 @@ Other work took about 40% of the 32 cores in both, so the durations below are up
 Not adopted: test fleets whose agents keep the normal priority and assume idle cores. In one simultaneous run of each, a primary's replacement took
 126 s unchanged, 110 s without the nice value, and 95 s with both changes. But the longest commit rose from 0.20 to 0.31 s, and no fault would meet a paced clone.
 An agent's start takes 1.2 s of CPU time, about half of the agents' total, in 1,000 modules of which none dominates.
+
+With these changes, two complete runs on 32 idle cores of an Intel Xeon passed, in 20.6 and 18.2 minutes. The load average stayed near 60. Apart from two waits that are meant to expire, none of the logged ones used over 56% of its timeout.
+The changes were not measured singly. The partial runs were slow because of the other work: that this machine was slower was a wrong guess.

@@ -14,6 +14,7 @@ from ackctl.lab.model.state import ViolationError
 from ackctl.protocol.commands import CommandError
 from ackctl.protocol.recovery import rebuild
 from ackctl.protocol.view import ClusterView
+from tests.support.known_issues import mark_known_issue
 
 
 def assert_no_failure(result):
@@ -82,6 +83,22 @@ def test_failover_may_block_if_a_resumed_primary_loses_writes_that_had_no_acks()
 def test_documented_behavior_is_no_violation(seed):
     trace, is_passed = campaign.replay_seed(seed)
     assert is_passed, "\n".join(trace)
+
+
+@mark_known_issue("the planner waits although the cluster could become ready")
+@pytest.mark.parametrize(
+    ("seed", "favors_restores"),
+    [
+        pytest.param(7011393, False, id="replacement on full hosts while K rises to the replica count"),
+        pytest.param(7104527, True, id="recovery with lost members on full hosts"),
+        pytest.param(7125568, True, id="recovery with a failed log after repeated restores"),
+    ],
+)
+def test_schedule_that_has_stalled_becomes_ready(seed, favors_restores):
+    trace, is_passed = campaign.replay_seed(seed, favors_restores)
+    if not (is_passed or trace[-1].startswith("liveness: ")):
+        pytest.fail(trace[-1])
+    assert is_passed, trace[-1]
 
 
 def test_seed_replays_identically_in_other_processes():
