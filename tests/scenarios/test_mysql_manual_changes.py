@@ -69,7 +69,10 @@ def test_relay_log_that_is_discarded_while_the_agent_is_down_counts_only_once_it
         primary, (acker,) = scenario.primary, scenario.replicas
         with scenario.inject(faults.Kill(f"agent:{acker}")):
             scenario.wait_for_writes()
-            scenario.run_as_root(acker, "STOP REPLICA; RESET REPLICA")
+            scenario.run_as_root(acker, "STOP REPLICA")
+            # The checker samples the acker's set after a success, so the set must outlast the last one.
+            assert_throughout(1, lambda: scenario.run_as_root(acker, "SHOW REPLICA STATUS"))
+            scenario.run_as_root(acker, "RESET REPLICA")
         scenario.wait_for_events("relay_log_discarded")
         wait_until(lambda: not has_loss(acker), "the replica to receive the transactions again")
         scenario.wait_for_writes()
